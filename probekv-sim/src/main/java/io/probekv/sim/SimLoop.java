@@ -30,6 +30,7 @@ public final class SimLoop implements Loop {
   private MessageHandler handler = (from, message) -> {};
   private CpuModel cpu = CpuModel.INFINITE;
   private boolean turnScheduled;
+  private long turnPauseMicros;
 
   SimLoop(
       Simulator simulator, SimNetwork network, SimProcess process, int index, MemoryBudget memory) {
@@ -104,6 +105,16 @@ public final class SimLoop implements Loop {
   @Override
   public long getMonotonicMicros() {
     return process.getMonotonicMicros();
+  }
+
+  @Override
+  public long readMonotonicMicros() {
+    return getMonotonicMicros() + turnPauseMicros;
+  }
+
+  /** Makes every turn behave as if the process had paused since the turn cached its time. */
+  public void setTurnPauseMs(long pauseMs) {
+    turnPauseMicros = pauseMs * 1000;
   }
 
   @Override

@@ -28,6 +28,11 @@ public interface Loop {
     return getMonotonicMicros();
   }
 
+  /** Returns how far the times that are cached for this turn are behind, as after a pause. */
+  default long measureTurnMicros() {
+    return readMonotonicMicros() - getMonotonicMicros();
+  }
+
   default long getMonotonicMs() {
     return getMonotonicMicros() / 1000;
   }

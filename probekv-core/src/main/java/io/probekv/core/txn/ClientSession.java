@@ -198,12 +198,17 @@ public final class ClientSession extends Session {
         : new WallClockSample(timestamp, context.loop().getWallClockMicros() - timestamp);
   }
 
-  /** Returns a lower bound of the cluster's time. */
+  /**
+   * Returns a lower bound of the cluster's time at the start of this turn, like the loop's cached
+   * times. After a pause, the hybrid clock can have observed a much later timestamp.
+   */
   long readClusterTime() {
     HybridClock clock = context.clock();
+    long observedMicros = clock.getLatestTimestamp() - HybridClock.MAX_LEAD_MICROS;
+    if (observedMicros > clock.getPhysicalMicros()) {
+      observedMicros -= context.loop().measureTurnMicros();
+    }
     return Math.max(
-        TxnReply.Pong.UNSET_TIMESTAMP,
-        Math.max(
-            clock.getPhysicalMicros(), clock.getLatestTimestamp() - HybridClock.MAX_LEAD_MICROS));
+        TxnReply.Pong.UNSET_TIMESTAMP, Math.max(clock.getPhysicalMicros(), observedMicros));
   }
 }

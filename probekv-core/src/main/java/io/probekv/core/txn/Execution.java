@@ -86,7 +86,7 @@ final class Execution {
   private long getRemainingMs() {
     return deadlineTimestamp == 0
         ? Long.MAX_VALUE
-        : (deadlineTimestamp - session.readClusterTime()) / 1000;
+        : (deadlineTimestamp - session.readClusterTime() - loop.measureTurnMicros()) / 1000;
   }
 
   private Reply.Failure createDeadlineFailure() {

@@ -76,7 +76,7 @@ public final class LoopContext {
   /** Returns for how long a pause of the loop may have delayed the input that it reads now. */
   public long getUnreadMs() {
     Member current = member;
-    return current == null ? 0 : current.pauses().getUnreadMs(loop.getMonotonicMs());
+    return current == null ? 0 : current.pauses().getUnreadMs();
   }
 
   public @Nullable Coordinator findCoordinator() {

@@ -59,7 +59,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
   /** For each buffer of {@link #unparsedInput}, the earliest time at which it may have arrived. */
   private final ArrayDeque<Long> arrivalTimesMs = new ArrayDeque<>(2);
 
-  private final InputBacklog inputBacklog = new InputBacklog();
+  private final InputBacklog inputBacklog;
   private long unparsedBytes;
   private boolean parseScheduled;
   private long replyCount;
@@ -70,6 +70,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
   RespConnection(LoopContext context, RespService service, Channel channel) {
     this.context = context;
     this.channel = channel;
+    inputBacklog = new InputBacklog(service.getAutocommitContext()::getPauseUnreadMs);
     long connectionId = context.getLoop().getRandom().nextLong(1, 1L << 52);
     this.connectionCommands =
         new ConnectionCommands(
@@ -104,7 +105,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     long nowMs = context.getLoop().getMonotonicMs();
     arrivalTimesMs.add(nowMs - inputBacklog.getUnreadMs(nowMs));
     inputBacklog.recordInput(nowMs, input.readableBytes(), !channel.config().isAutoRead());
-    inputBacklog.recordRead(nowMs, !input.isWritable(), context.getUnreadMs() > 0);
+    inputBacklog.recordRead(nowMs, !input.isWritable());
     parseInput();
   }
 

@@ -157,6 +157,7 @@ final class SimRespCluster {
     long writtenBytes;
     private final SimProcess process;
     private final SimLoop loop;
+    private final RespService service;
     private final JobScheduler scheduler;
     private final CommandInterpreter interpreter;
     private final ArrayDeque<CompletableFuture<String>> pendingReplies = new ArrayDeque<>();
@@ -166,7 +167,7 @@ final class SimRespCluster {
     private Client(SimProcess process, int loopIndex, Role role) {
       this.process = process;
       loop = process.getLoop(loopIndex);
-      RespService service = servicesByServerId.get(process.getServerId()).get(loopIndex);
+      service = servicesByServerId.get(process.getServerId()).get(loopIndex);
       long connectionId = simulator.getRandom().nextLong();
       ConnectionCommands commands =
           new ConnectionCommands(Authenticator.INSECURE, connectionId, "");
@@ -226,6 +227,11 @@ final class SimRespCluster {
     @Override
     public boolean hasUnreadInput() {
       return !unreadCommands.isEmpty();
+    }
+
+    @Override
+    public long getInputAgeMs() {
+      return service.getAutocommitContext().getPauseUnreadMs();
     }
 
     @Override

@@ -154,20 +154,30 @@ public final class Participant implements CallLocker.Listener {
       return;
     }
     ShardMessage.Prepare request = (ShardMessage.Prepare) call;
-    if (request.deadlineTimestamp() > 0
-        && context.clock.nextTimestamp() > request.deadlineTimestamp()) {
-      failCall(transaction, request, PAST_DEADLINE);
-      return;
-    }
     List<Key> refusedKeys = locks.getStripes().listRefusedKeys(transaction, request);
     if (refusedKeys.isEmpty()) {
       refusedKeys = listKeysNearOverflow(request);
     }
-    if (refusedKeys.isEmpty()) {
-      voter.logPrepare(transaction, request);
-    } else {
+    if (!refusedKeys.isEmpty()) {
       fencer.withdrawPrepare(transaction, request, new Vote.Withdrawn(null, refusedKeys));
+      return;
     }
+    PrepareBuilder builder = new PrepareBuilder(request, context);
+    String violation = builder.resolveWrites(transaction, locks.getTable());
+    if (isPastDeadline(request)) {
+      failCall(transaction, request, PAST_DEADLINE);
+    } else if (violation != null) {
+      locks.getCallLocker().declinePrepare(transaction, request, violation);
+    } else {
+      voter.logPrepare(transaction, request, builder);
+    }
+  }
+
+  /** Call it after the conditions are checked: a pause before that can expire the record. */
+  private boolean isPastDeadline(ShardMessage.Prepare request) {
+    return request.deadlineTimestamp() > 0
+        && context.clock.nextTimestamp() + context.loop.measureTurnMicros()
+            > request.deadlineTimestamp();
   }
 
   @Override

@@ -59,14 +59,9 @@ public final class Voter {
         context.loop.getMeters().counter("probekv.transactions.dependency.aborts");
   }
 
-  /** Logs {@code request}, whose locks are all granted. */
-  void logPrepare(ShardTransaction transaction, ShardMessage.Prepare request) {
-    PrepareBuilder builder = new PrepareBuilder(request, context);
-    String failure = builder.resolveWrites(transaction, locks.getTable());
-    if (failure != null) {
-      locks.getCallLocker().declinePrepare(transaction, request, failure);
-      return;
-    }
+  /** Logs {@code request}, whose locks are all granted and whose writes {@code builder} has. */
+  void logPrepare(
+      ShardTransaction transaction, ShardMessage.Prepare request, PrepareBuilder builder) {
     earlyRelease.addWriteDependencies(transaction, request.writes());
     ShardCommand.Prepare prepare = builder.buildPrepare(transaction.getDependencies());
     transaction.setPrepare(ShardTransaction.Phase.PROPOSED, prepare);

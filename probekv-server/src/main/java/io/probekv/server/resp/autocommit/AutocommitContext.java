@@ -26,12 +26,17 @@ public final class AutocommitContext {
     return groupCommitter;
   }
 
+  /** See {@link PauseMonitor#getUnreadMs}. */
+  public long getPauseUnreadMs() {
+    return pauses.getUnreadMs();
+  }
+
   /**
    * Returns the most time that a command has spent at this server: {@code queuedMs} since it was
    * parsed, {@code unreadMs} behind back pressure, and any pause before that.
    */
   public long getCommandAgeMs(long queuedMs, long unreadMs) {
-    return queuedMs + unreadMs + pauses.getUnreadMs(loop.getMonotonicMs() - queuedMs - unreadMs);
+    return queuedMs + unreadMs;
   }
 
   /** Creates an attempt of a command that is a whole transaction, which its scheduler times. */

@@ -1,6 +1,8 @@
 package io.probekv.server.resp.scheduling;
 
-/** Bounds the time for which back pressure has kept one connection's input in its socket. */
+import java.util.function.LongSupplier;
+
+/** Bounds the time for which back pressure or pauses have kept a connection's input unread. */
 public final class InputBacklog {
   /** The most input that the kernel buffers for a socket. */
   private static final long MAX_SOCKET_BYTES = 32 << 20;
@@ -9,6 +11,8 @@ public final class InputBacklog {
   private static final long BACKLOG_READ_MS = 1_000;
 
   private static final long STILL_BLOCKED = Long.MAX_VALUE;
+
+  private final LongSupplier getPauseUnreadMs;
 
   /** The time from which input is current again. */
   private long endMs = Long.MIN_VALUE;
@@ -24,11 +28,16 @@ public final class InputBacklog {
   /** Whether every read since a pause or back pressure has filled its buffer. */
   private boolean isDraining;
 
+  /** {@code getPauseUnreadMs} returns how long pauses may have delayed the input of a read now. */
+  public InputBacklog(LongSupplier getPauseUnreadMs) {
+    this.getPauseUnreadMs = getPauseUnreadMs;
+  }
+
   /** Records that {@code byteCount} bytes were read, and whether further input has to wait. */
   public void recordInput(long nowMs, long byteCount, boolean isBlocked) {
     bytesSinceNextStart += byteCount;
     if (!isActive(nowMs) || bytesSinceNextStart >= MAX_SOCKET_BYTES) {
-      startMs = isActive(nowMs) ? nextStartMs : nowMs;
+      startMs = isActive(nowMs) ? nextStartMs : nowMs - getPauseUnreadMs.getAsLong();
       nextStartMs = nowMs;
       bytesSinceNextStart = 0;
     }
@@ -41,12 +50,12 @@ public final class InputBacklog {
 
   /** Returns how long input that is read at {@code nowMs} may have waited. */
   public long getUnreadMs(long nowMs) {
-    return isActive(nowMs) ? nowMs - startMs : 0;
+    return Math.max(isActive(nowMs) ? nowMs - startMs : 0, getPauseUnreadMs.getAsLong());
   }
 
   /** Records a read of the socket, after its input has been passed to {@link #recordInput}. */
-  public void recordRead(long nowMs, boolean isBufferFull, boolean followsPause) {
-    isDraining = isBufferFull && (followsPause || isActive(nowMs));
+  public void recordRead(long nowMs, boolean isBufferFull) {
+    isDraining = isBufferFull && (getPauseUnreadMs.getAsLong() > 0 || isActive(nowMs));
   }
 
   private boolean isActive(long nowMs) {

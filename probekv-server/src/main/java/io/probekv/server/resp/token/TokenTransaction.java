@@ -105,7 +105,7 @@ final class TokenTransaction {
   /** Returns whether another copy's record may have expired while the first read waited. */
   private boolean isPastRecordDeadline(long commandAgeMs) {
     return options.recordTtlMs() > 0
-        && commandAgeMs + loop.getMonotonicMs() - beginMs
+        && commandAgeMs + loop.readMonotonicMicros() / 1000 - beginMs
             >= RecordDeadline.computeWindowMs(options.recordTtlMs(), 0);
   }
 

@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class InputBacklogTest {
-  private final InputBacklog backlog = new InputBacklog();
+  private long pauseUnreadMs;
+  private final InputBacklog backlog = new InputBacklog(() -> pauseUnreadMs);
 
   @Test
   void inputDatesFromTheFirstBlockedReadUntilTheBacklogIsRead() {
@@ -33,12 +34,13 @@ class InputBacklogTest {
   @Test
   void inputOfAPauseStaysOldUntilTheSocketIsEmpty() {
     for (int nowMs = 0; nowMs <= 3_000; nowMs += 100) {
+      pauseUnreadMs = nowMs < 1_000 ? 5_000 + nowMs : 0;
       backlog.recordInput(nowMs, 100, false);
-      backlog.recordRead(nowMs, true, nowMs < 1_000);
+      backlog.recordRead(nowMs, true);
     }
-    assertThat(backlog.getUnreadMs(3_100)).isEqualTo(3_100);
+    assertThat(backlog.getUnreadMs(3_100)).isEqualTo(5_000 + 3_100);
 
-    backlog.recordRead(3_100, false, false);
+    backlog.recordRead(3_100, false);
 
     assertThat(backlog.getUnreadMs(3_100)).isZero();
   }

@@ -1,0 +1,109 @@
+package io.probekv.sim.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.sim.SimProcess;
+import io.probekv.sim.resp.SimRespCluster.Client;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** No pause of a server lets a copy of a payment start after its window. */
+class PausedPaymentTest {
+  private static final String UNKNOWN = "-OUTCOME_UNKNOWN";
+  private static final int SHARD_ID = 1;
+
+  private final SimRespCluster resp = new SimRespCluster(1);
+  private final int leaderId = resp.cluster.getLeaderId(SHARD_ID);
+  private final SimProcess process = resp.cluster.getServer(leaderId).getProcess();
+  private final Client client = resp.connect(leaderId, SHARD_ID % SimRespCluster.LOOP_COUNT);
+  private final Client other = resp.connect(leaderId % SimRespCluster.SERVER_COUNT + 1, 0);
+  private final String recordKey = resp.cluster.findKey(SHARD_ID, "id").toString();
+  private final String balanceKey = resp.cluster.findKey(SHARD_ID, "balance").toString();
+  private final String payment = "TXN.EXEC " + recordKey + " EX 5 ADD " + balanceKey + " 1";
+
+  @Test
+  void resendDoesNotApplyAfterAPauseInsideItsTurn() {
+    assertThat(client.runCommand(payment)).isEqualTo("+OK");
+    pauseInsideTurns();
+
+    assertThat(client.runCommand(payment)).startsWith(UNKNOWN);
+    assertThat(other.runCommand("GET " + balanceKey)).isEqualTo("1");
+  }
+
+  @Test
+  void resendIsNotDeclinedAfterAPauseInsideItsTurn() {
+    String conditionalPayment =
+        "TXN.EXEC " + recordKey + " EX 5 IFABSENT " + balanceKey + " ADD " + balanceKey + " 1";
+    assertThat(client.runCommand(conditionalPayment)).isEqualTo("+OK");
+    pauseInsideTurns();
+
+    assertThat(client.runCommand(conditionalPayment)).startsWith(UNKNOWN);
+  }
+
+  @Test
+  void repeatedBeginGetsNoTokenAfterAPauseInsideItsTurn() {
+    String options = "IDEMPOTENCY " + recordKey + " EX 5";
+    assertThat(client.runCommand("TXN.COMMIT " + client.beginTransaction(options) + " ADD a 1"))
+        .isEqualTo("+OK");
+    pauseInsideTurns();
+
+    assertThat(client.runCommand("TXN.BEGIN " + options)).startsWith(UNKNOWN);
+  }
+
+  @Test
+  void timestampFromAfterAPauseDoesNotRenewTheWindow() {
+    client.runCommand("SET " + balanceKey + " 1 EX 3");
+    int remoteShardId =
+        IntStream.rangeClosed(1, 4)
+            .filter(shardId -> resp.cluster.getLeaderId(shardId) != leaderId)
+            .findFirst()
+            .orElseThrow();
+    String remoteKey = resp.cluster.findKey(remoteShardId, "id").toString();
+    pauseInsideTurns();
+    client.runCommand("TXN.COMMIT " + client.beginTransaction("GET " + balanceKey));
+
+    assertThat(client.runCommand("TXN.EXEC " + remoteKey + " EX 5 ADD {" + remoteKey + "}a 1"))
+        .startsWith(UNKNOWN);
+  }
+
+  @Test
+  void queuedCommandKeepsItsAgeThroughASecondPause() {
+    process.pause();
+    resp.simulator.runForMs(3_000);
+    String command = payment.replace("EX 5", "EX 9");
+    List<CompletableFuture<String>> replies =
+        client.sendPipeline("TXN.EXEC earlier ADDMIN " + balanceKey + " 0 0", command);
+    assertThat(other.runCommand(command)).isEqualTo("+OK");
+    resp.simulator.runForMs(10_000);
+    resp.cluster.getNetwork().isolateServer(leaderId);
+    process.resume();
+    resp.simulator.runForMs(1_500);
+    pauseProcess(500);
+    resp.cluster.getNetwork().healPartitions();
+
+    assertThat(resp.awaitReply(replies.get(1))).startsWith(UNKNOWN);
+    assertThat(other.runCommand("GET " + balanceKey)).isEqualTo("1");
+  }
+
+  @Test
+  void shortPausesDoNotAddUp() {
+    for (int index = 0; index < 16; index++) {
+      pauseProcess(450);
+      resp.simulator.runForMs(800);
+    }
+
+    assertThat(client.runCommand("TXN.EXEC id EX 10 ADD a 1")).isEqualTo("+OK");
+  }
+
+  private void pauseInsideTurns() {
+    process.getLoops().forEach(loop -> loop.setTurnPauseMs(6_000));
+  }
+
+  private void pauseProcess(long pauseMs) {
+    process.pause();
+    resp.simulator.runForMs(pauseMs);
+    process.resume();
+  }
+}
