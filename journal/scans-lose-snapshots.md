@@ -14,7 +14,13 @@ Making timestamps unique instead would advance the clocks by milliseconds for ea
 Two connections could also take all 4,096 pins of a loop, as [connection-shares.md](connection-shares.md) noted. A pin now carries its
 connection's count, and the shard keeps the last quarter for light connections.
 
+A first page still failed if a shard refused its pin, or lost it, because its leader had changed after the choice of the timestamp. Nothing has
+been read by then, so the scan now chooses again, up to 8 times. It does not after 3 s, when the refusal may itself be a shard's timeout.
+
+A scan that is not its transaction's first read cannot choose again, and still fails. A follower has no earlier value of a key that it overwrote without
+having it cached. It would need a disk read before each such write, and the history would have to survive its restart. That was not built.
+
 ## Tests
 
-`ScanRestartTest` and `SnapshotPinTest` cover all but the client's pause. `checks/bugs/client/parallel-scan-restart.py`,
+`FirstPageTest` covers the refused pin, and has the later scan as an expected failure. `ScanRestartTest` and `SnapshotPinTest` cover all but the client's pause. `checks/bugs/client/parallel-scan-restart.py`,
 `client/scan-client-pause.py`, `history/scans-share-snapshot-lease.py` and `history/ended-scans-keep-snapshots.py` show the four on processes.

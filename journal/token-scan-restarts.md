@@ -9,8 +9,9 @@ The token's server now does both, with the client's rules in `ScanRetention`.
 A long scan summed every striped counter before its first page, which would have made RESP's small pages slow again. A scan of all
 slots now sums each page's counters, since its resumption pins all slots again.
 
-A restart of the token's own server still ends the token. A cursor could carry the snapshot to a new token, but programs that
-continue a cursor in a new transaction expect a new snapshot. That was not tried.
+A restart of the token's own server still ends the token, with `UNAVAILABLE`. A cursor could carry the snapshot to another server, which was not built.
+The manual promises a rollback when the connection of a token's latest command closes, which that restart usually causes, and that the token then repeats its error.
+A new token cannot continue either, since programs that use a cursor in a new transaction expect a new snapshot. `TokenScanTest` has the case as an expected failure.
 
 ## Cost and tests
 

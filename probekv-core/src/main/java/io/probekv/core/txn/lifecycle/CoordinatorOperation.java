@@ -91,7 +91,7 @@ public abstract class CoordinatorOperation extends PendingRequest {
         probes);
   }
 
-  /** Takes a response that is neither a redirect nor a rejection. */
+  /** Takes a response that is neither a redirect nor an unhandled rejection. */
   protected abstract void onResponse(
       ShardCall call, int senderId, CoordinatorMessage.Response response);
 

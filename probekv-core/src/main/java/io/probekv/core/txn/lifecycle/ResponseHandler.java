@@ -71,7 +71,8 @@ public final class ResponseHandler {
       call.recordDelay(senderId, lockResponse.queueingDelayMicros());
       context.detector().onWaitEnded(transaction, call.getWaitId(), lockResponse.blocksOthers());
     }
-    if (response instanceof CoordinatorMessage.Rejected rejected) {
+    if (response instanceof CoordinatorMessage.Rejected rejected
+        && !call.getRequest().handlesRejection(rejected)) {
       transaction.abort(rejected.code(), "shard " + call.getShardId() + " " + rejected.message());
     } else if (!transaction.hasEnded()) {
       call.getRequest().handleResponse(call, senderId, response);

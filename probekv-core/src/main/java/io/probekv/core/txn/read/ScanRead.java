@@ -6,6 +6,7 @@ import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.core.txn.state.ShardCall;
 import io.probekv.core.txn.state.Snapshot;
 import io.probekv.core.txn.state.SnapshotLease;
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.SlotCursor;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class ScanRead extends CoordinatorOperation {
   /** Bounds the pins that a scan discards while leaders keep changing. */
   private static final int MAX_RESTART_COUNT = 8;
+
+  /** A later rejection may itself be a shard's timeout, which a restart would repeat. */
+  private static final long MAX_RESTART_DELAY_MS = 3000;
 
   /** These bound the memory of one scan: a counter can have hundreds of stripes. */
   static final int MAX_COUNTERS_PER_ROUND = 32;
@@ -68,6 +72,8 @@ public final class ScanRead extends CoordinatorOperation {
   private boolean hasChosenWithStripes;
   private boolean needsPrefetch;
   private boolean isTooOldToRetain;
+  private @Nullable String rejectionMessage;
+  private long choiceStartMs;
   private int restartCount;
   private long timestamp;
   private int pageEndSlot;
@@ -104,6 +110,7 @@ public final class ScanRead extends CoordinatorOperation {
       continueScan();
     } else {
       choosesTimestamp = true;
+      choiceStartMs = context.loop().getMonotonicMs();
       timestamp = context.clock().nextTimestamp();
       listShardRanges().forEach(range -> requestTimestamp(range.shardId(), List.of()));
     }
@@ -121,8 +128,19 @@ public final class ScanRead extends CoordinatorOperation {
   }
 
   @Override
+  public boolean handlesRejection(CoordinatorMessage.Rejected rejection) {
+    return choosesTimestamp
+        && rejection.code() == ErrorCode.UNAVAILABLE
+        && restartCount < MAX_RESTART_COUNT
+        && context.loop().getMonotonicMs() - choiceStartMs < MAX_RESTART_DELAY_MS;
+  }
+
+  @Override
   protected void onResponse(ShardCall call, int senderId, CoordinatorMessage.Response response) {
-    if (response instanceof CoordinatorMessage.PageRead pageRead) {
+    if (response instanceof CoordinatorMessage.Rejected rejected) {
+      pinCallsByWaitId.remove(call.getWaitId());
+      rejectionMessage = "shard " + call.getShardId() + " " + rejected.message();
+    } else if (response instanceof CoordinatorMessage.PageRead pageRead) {
       page = pageRead;
     } else if (response instanceof CoordinatorMessage.Pinned pinned) {
       ShardMessage.PinSnapshot pin =
@@ -151,11 +169,13 @@ public final class ScanRead extends CoordinatorOperation {
 
   @Override
   protected void onRoundCompleted() {
-    if (isTooOldToRetain
+    if ((isTooOldToRetain || rejectionMessage != null)
         && choosesTimestamp
         && restartCount < MAX_RESTART_COUNT
         && snapshot.tryResetTimestamp()) {
       restartScan();
+    } else if (rejectionMessage != null) {
+      transaction.abort(ErrorCode.UNAVAILABLE, rejectionMessage);
     } else if (page != null) {
       if (!isLong
           || (page.nextCursor() == null && pageEndSlot == scan.getEndSlot())
@@ -184,6 +204,7 @@ public final class ScanRead extends CoordinatorOperation {
   private void restartScan() {
     restartCount++;
     isTooOldToRetain = false;
+    rejectionMessage = null;
     hasChosenWithStripes = false;
     stripes.clear();
     page = null;

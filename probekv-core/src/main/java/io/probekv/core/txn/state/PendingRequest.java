@@ -42,9 +42,14 @@ public abstract class PendingRequest implements BulkQueue.Task {
     heldBytes += byteCount;
   }
 
-  /** Takes a response that is neither a redirect nor a rejection. */
+  /** Takes a response that is neither a redirect nor an unhandled rejection. */
   public abstract void handleResponse(
       ShardCall call, int senderId, CoordinatorMessage.Response response);
+
+  /** Returns whether {@code rejection} goes to {@link #handleResponse} instead of aborting. */
+  public boolean handlesRejection(CoordinatorMessage.Rejected rejection) {
+    return false;
+  }
 
   /** Returns the locks that it needs, but has not requested from their shards. */
   public List<LockIntent> listIntents() {
