@@ -11,3 +11,9 @@ scan.
 **Cost.** Such commands no longer overlap.
 
 **Tests.** `PipelineOrderTest`; checks/bugs/resp/pipeline-common-key-order.py.
+
+## A commit's record
+
+A model tester pipelined `TXN.COMMIT` and a `TXN.BEGIN READONLY` that read its idempotency key, and got `OK` and nil. The command does not name that key, so it
+was in no queue. It now is if the connection's loop owns the token, as when the transaction began on that connection. Another loop knows only the token, so
+there the two commands have no common key, and `TXN.OUTCOME` is the read that waits. `ExecOutcomeTest` covers the first case.

@@ -9,3 +9,9 @@ Model testers found two.
 
 **Cost.** An asynchronous call with a timeout submits one more task to its event loop. In a pipeline that needs over 10 s for one
 account, the last commands now time out.
+
+## Input that is read ahead
+
+A model tester pipelined 8,000 payments with `TIMEOUT 1500` to a cut-off server, and 4,000 committed up to 6 s later. The timeout counted from a command's parsing,
+and the server parses 1 MiB at a time. It now counts from the read. The time in the socket is only a bound, and would refuse steady pipelines.
+`ExecOutcomeTest.timeoutIncludesTheTimeInTheReadAheadBuffer` fails without the fix.

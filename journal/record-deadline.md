@@ -15,8 +15,8 @@ retry's record had expired, because all its timeouts were relative.
 - The deadline is at least 2 s away, so that a TTL of 1 ms still works. After an unknown outcome it moves to before the first
   record's earliest expiry, and a retry keeps the record until the earlier attempts' deadline. Without a fault, records expire on time.
 
-A RESP server cannot know how long a command was in its socket. After a pause of its loop, `PauseMonitor` therefore dates the commands
-of the next second to the pause's start.
+A RESP server cannot know how long a command was in its socket. After a pause of its loop, `PauseMonitor` therefore
+[dates commands to the pause's start](repeated-pauses.md).
 
 | Rejected | Why |
 |---|---|

@@ -44,6 +44,8 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
   private static final long MAX_READ_AHEAD_BYTES = 8 << 20;
   private static final long WRITE_TIMEOUT_MS = 10_000;
 
+  private record InputTimes(long earliestArrivalMs, long readMs) {}
+
   private final LoopContext context;
   private final Channel channel;
   private final RespParser parser;
@@ -56,8 +58,8 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
   /** The input that was read from the socket, and that the scheduler has had no room for. */
   private final ArrayDeque<ByteBuf> unparsedInput = new ArrayDeque<>(2);
 
-  /** For each buffer of {@link #unparsedInput}, the earliest time at which it may have arrived. */
-  private final ArrayDeque<Long> arrivalTimesMs = new ArrayDeque<>(2);
+  /** One element for each buffer of {@link #unparsedInput}. */
+  private final ArrayDeque<InputTimes> inputTimes = new ArrayDeque<>(2);
 
   private final InputBacklog inputBacklog;
   private long unparsedBytes;
@@ -103,7 +105,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     unparsedInput.add(input.retain());
     unparsedBytes += input.capacity();
     long nowMs = context.getLoop().getMonotonicMs();
-    arrivalTimesMs.add(nowMs - inputBacklog.getUnreadMs(nowMs));
+    inputTimes.add(new InputTimes(nowMs - inputBacklog.getUnreadMs(nowMs), nowMs));
     inputBacklog.recordInput(nowMs, input.readableBytes(), !channel.config().isAutoRead());
     inputBacklog.recordRead(nowMs, !input.isWritable());
     parseInput();
@@ -171,9 +173,16 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public long getInputAgeMs() {
-    return arrivalTimesMs.isEmpty()
+    return inputTimes.isEmpty()
         ? 0
-        : context.getLoop().getMonotonicMs() - arrivalTimesMs.element();
+        : context.getLoop().getMonotonicMs() - inputTimes.element().earliestArrivalMs();
+  }
+
+  @Override
+  public long getUnparsedMs() {
+    return inputTimes.isEmpty()
+        ? 0
+        : context.getLoop().getMonotonicMs() - inputTimes.element().readMs();
   }
 
   /** Only a read tells when input arrived. What stays in the socket must count as old. */
@@ -223,7 +232,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   private void releaseFirstInput() {
     ByteBuf input = unparsedInput.remove();
-    arrivalTimesMs.remove();
+    inputTimes.remove();
     unparsedBytes -= input.capacity();
     input.release();
   }

@@ -90,6 +90,29 @@ class ExecOutcomeTest {
   }
 
   @Test
+  void timeoutIncludesTheTimeInTheReadAheadBuffer() {
+    other.beginTransaction("GETFORUPDATE a");
+    client.unparsedMs = 1_400;
+    long startMs = resp.simulator.getNowMs();
+
+    assertThat(client.runCommand("TXN.EXEC id EX 600 TIMEOUT 1500 ADD a 1")).startsWith(UNKNOWN);
+    assertThat(resp.simulator.getNowMs() - startMs).isBetween(100L, 350L);
+  }
+
+  @Test
+  void snapshotOfARecordFollowsThePipelinedCommitThatWritesIt() {
+    String holder = other.beginTransaction("GETFORUPDATE a");
+    String token = client.beginTransaction("IDEMPOTENCY id");
+    List<CompletableFuture<String>> replies =
+        client.sendPipeline("TXN.COMMIT " + token + " ADD a 1", "TXN.BEGIN READONLY GET id");
+    resp.simulator.runForMs(120);
+    other.runCommand("TXN.ROLLBACK " + holder);
+
+    assertThat(resp.awaitReply(replies.get(0))).isEqualTo("+OK");
+    assertThat(resp.awaitReply(replies.get(1))).contains("COMMITTED");
+  }
+
+  @Test
   void commandInTheSocketOfAPausedServerDoesNotOutliveTheRecordOfAResend() {
     String command = "TXN.EXEC id EX 5 ADD a 1";
     resp.cluster.getServer(1).getProcess().pause();

@@ -155,6 +155,10 @@ final class SimRespCluster {
 
     boolean isReading = true;
     long writtenBytes;
+
+    /** How long each command is reported to have waited between its read and its parsing. */
+    long unparsedMs;
+
     private final SimProcess process;
     private final SimLoop loop;
     private final RespService service;
@@ -206,6 +210,11 @@ final class SimRespCluster {
       return parseToken(runCommand("TXN.BEGIN " + arguments));
     }
 
+    @Override
+    public long getUnparsedMs() {
+      return unparsedMs;
+    }
+
     boolean isClosed() {
       return closed;
     }
@@ -231,7 +240,7 @@ final class SimRespCluster {
 
     @Override
     public long getInputAgeMs() {
-      return service.getAutocommitContext().getPauseUnreadMs();
+      return unparsedMs + service.getAutocommitContext().getPauseUnreadMs();
     }
 
     @Override

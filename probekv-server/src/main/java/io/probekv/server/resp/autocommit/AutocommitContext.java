@@ -31,14 +31,6 @@ public final class AutocommitContext {
     return pauses.getUnreadMs();
   }
 
-  /**
-   * Returns the most time that a command has spent at this server: {@code queuedMs} since it was
-   * parsed, {@code unreadMs} behind back pressure, and any pause before that.
-   */
-  public long getCommandAgeMs(long queuedMs, long unreadMs) {
-    return queuedMs + unreadMs;
-  }
-
   /** Creates an attempt of a command that is a whole transaction, which its scheduler times. */
   CoordinatorAccess createCommandAttempt(ClientIdentity client) {
     CoordinatorAccess attempt = attempts.createAttempt(client);

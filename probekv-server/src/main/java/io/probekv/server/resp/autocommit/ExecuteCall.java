@@ -60,7 +60,7 @@ public final class ExecuteCall {
             context.createRetryPolicy(settings, queuedMs),
             this::startAttempt,
             (failure, lastAbort) -> reportFailure(failure));
-    retries.getPolicy().backdateRequest(context.getCommandAgeMs(queuedMs, unreadMs) - queuedMs);
+    retries.getPolicy().backdateRequest(unreadMs);
   }
 
   /** Starts the first attempt within {@code maxDelayMs}, and returns what retries it. */

@@ -47,11 +47,25 @@ public sealed interface Job {
    *
    * @param syntaxError if present, the reply; {@code step} is then a rollback. With a commit, it is
    *     the cause of a rollback that precedes the commit.
+   * @param recordKey the idempotency key that a commit also writes, if it is known
    */
   record Step(
       ClientIdentity client,
       TxnToken token,
       TokenMessage.Step step,
-      Reply.@Nullable Failure syntaxError)
-      implements Job {}
+      Reply.@Nullable Failure syntaxError,
+      @Nullable Key recordKey)
+      implements Job {
+    public Step(
+        ClientIdentity client,
+        TxnToken token,
+        TokenMessage.Step step,
+        Reply.@Nullable Failure syntaxError) {
+      this(client, token, step, syntaxError, null);
+    }
+
+    public Step withRecordKey(@Nullable Key key) {
+      return new Step(client, token, step, syntaxError, key);
+    }
+  }
 }

@@ -31,6 +31,9 @@ final class JobEntry {
   /** How long back pressure may have kept the command in its socket. */
   long unreadMs;
 
+  /** How long it then waited in the read-ahead buffer. */
+  long unparsedMs;
+
   /** See {@link IdleGaps#getEarliestStartMs}. */
   long earliestStartMs = IdleGaps.NO_DELAY;
 
@@ -167,7 +170,12 @@ final class JobEntry {
   boolean isPastDeadline(long nowMs) {
     return job instanceof Job.Execute execute
         && execute.timeoutMs() > 0
-        && nowMs - arrivedAtMs >= execute.timeoutMs();
+        && getQueuedMs(nowMs) >= execute.timeoutMs();
+  }
+
+  /** Returns the time since the command was read from its socket. */
+  long getQueuedMs(long nowMs) {
+    return nowMs - arrivedAtMs + unparsedMs;
   }
 
   /** Returns whether the job takes locks that its transaction keeps after the reply. */

@@ -70,6 +70,15 @@ final class JobRunner {
         });
   }
 
+  /**
+   * Returns {@code job} with the key of the record that it commits, if this loop owns its token.
+   */
+  Job addRecordKey(Job job) {
+    return job instanceof Job.Step step && step.step() instanceof TokenMessage.Commit
+        ? step.withRecordKey(service.getTokenTable().findIdempotencyKey(step.token()))
+        : job;
+  }
+
   void startJob(JobEntry entry) {
     Consumer<Reply> callback = reply -> onReply.accept(entry, RespValue.encodeReply(reply));
     entry.lockWaitCheck =
@@ -95,10 +104,7 @@ final class JobRunner {
                   connectionId,
                   begin.client(),
                   begin.options(),
-                  service
-                      .getAutocommitContext()
-                      .getCommandAgeMs(
-                          service.loop.getMonotonicMs() - entry.arrivedAtMs, entry.unreadMs),
+                  entry.getQueuedMs(service.loop.getMonotonicMs()) + entry.unreadMs,
                   reply ->
                       onReply.accept(
                           entry, encodeBeginReply(Objects.requireNonNull(entry.token), reply)));
@@ -107,7 +113,7 @@ final class JobRunner {
           new ExecuteCall(
               service.getAutocommitContext(),
               execute,
-              service.loop.getMonotonicMs() - entry.arrivedAtMs,
+              entry.getQueuedMs(service.loop.getMonotonicMs()),
               entry.unreadMs,
               callback);
       entry.lockWaitCheck = call::isQueuedForLock;

@@ -45,6 +45,11 @@ public final class JobScheduler {
       return 0;
     }
 
+    /** Returns the part of {@link #getInputAgeMs} since the read, which is exact. */
+    default long getUnparsedMs() {
+      return 0;
+    }
+
     void writeReply(RespValue reply, boolean resp3);
 
     /** Runs when nothing more can be started or written for now. */
@@ -149,9 +154,11 @@ public final class JobScheduler {
         return;
       }
     }
-    JobEntry entry = new JobEntry(job, sizeBytes, resp3, loop.getMonotonicMicros());
+    JobEntry entry =
+        new JobEntry(runner.addRecordKey(job), sizeBytes, resp3, loop.getMonotonicMicros());
     entry.sequence = entryCount++;
-    entry.unreadMs = output.getInputAgeMs();
+    entry.unparsedMs = output.getUnparsedMs();
+    entry.unreadMs = output.getInputAgeMs() - entry.unparsedMs;
     idleGaps.recordCommand(loop.getMonotonicMs());
     if (job instanceof Job.Execute execute) {
       entry.earliestStartMs = idleGaps.getEarliestStartMs(execute.recordTtlMs());

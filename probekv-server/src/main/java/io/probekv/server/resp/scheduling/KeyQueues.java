@@ -139,6 +139,9 @@ final class KeyQueues {
       visitor.visitKey(execute.idempotencyKey(), false);
       operations = execute.operations();
     } else if (job instanceof Job.Step step && step.step() instanceof TokenMessage.Commit commit) {
+      if (step.recordKey() != null) {
+        visitor.visitKey(step.recordKey(), false);
+      }
       operations = commit.operations();
     }
     for (Operation operation : operations) {

@@ -2,6 +2,7 @@ package io.probekv.server.resp.token;
 
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.protocol.peer.TxnToken;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tokens that one loop owns: its open transactions, which the coordinator's admission bounds,
@@ -135,6 +137,12 @@ public final class TokenTable {
   boolean isQueuedForLock(TxnToken token) {
     TokenTransaction transaction = transactions.get(token);
     return transaction != null && transaction.isQueuedForLock();
+  }
+
+  /** Returns null unless {@code token} is open on this loop, and has an idempotency key. */
+  public @Nullable Key findIdempotencyKey(TxnToken token) {
+    TokenTransaction transaction = transactions.get(token);
+    return transaction == null ? null : transaction.getIdempotencyKey();
   }
 
   public int getOpenCount() {

@@ -145,6 +145,10 @@ final class TokenTransaction {
     }
   }
 
+  @Nullable Key getIdempotencyKey() {
+    return options.idempotencyKey();
+  }
+
   boolean isIdleLockHolder() {
     return calls.isEmpty() && coordinator.isOpen() && !options.attemptOptions().readOnly();
   }
