@@ -102,9 +102,9 @@ class ExecOutcomeTest {
   @Test
   void snapshotOfARecordFollowsThePipelinedCommitThatWritesIt() {
     String holder = other.beginTransaction("GETFORUPDATE a");
-    String token = client.beginTransaction("IDEMPOTENCY id");
+    String token = client.beginTransaction("IDEMPOTENCY {a}id");
     List<CompletableFuture<String>> replies =
-        client.sendPipeline("TXN.COMMIT " + token + " ADD a 1", "TXN.BEGIN READONLY GET id");
+        client.sendPipeline("TXN.COMMIT " + token + " ADD a 1", "TXN.BEGIN READONLY GET {a}id");
     resp.simulator.runForMs(120);
     other.runCommand("TXN.ROLLBACK " + holder);
 
