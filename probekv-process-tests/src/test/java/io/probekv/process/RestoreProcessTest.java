@@ -141,6 +141,7 @@ final class RestoreProcessTest {
     assertResumeRefusedAfter(createAdd(LAST_KEY, 1), new Write.Delete(LAST_KEY));
     assertResumeRefusedAfter(createAdd(Key.of("new"), 1), new Write.Delete(Key.of("new")));
 
+    assertUndoneDeleteRefusedAndDeleteCursor(backupFile);
     runRestore("--overwrite").assertExitCode(0);
     assertClusterEqualsBackup();
   }
@@ -192,6 +193,7 @@ final class RestoreProcessTest {
           .contains("since the restore started");
     }
     client.write(List.of(createPut(EXPIRING_KEY, TTL_MS)));
+    assertUndoneDeleteRefusedAndDeleteCursor(file);
     runCommand("restore", "--resume", file.toString()).assertExitCode(0);
     assertThat(scanEntries())
         .extracting(ScanEntry::key)
@@ -323,6 +325,21 @@ final class RestoreProcessTest {
         .contains("since the restore started");
     assertThat(describeEntries()).isEqualTo(expected);
     client.write(List.of(undo));
+  }
+
+  private static void assertUndoneDeleteRefusedAndDeleteCursor(Path file) {
+    assertThat(runCommand("restore", "--resume", file.toString()).assertExitCode(1).errors())
+        .contains("was written since the restore started");
+    deleteCursor();
+  }
+
+  private static void deleteCursor() {
+    client.write(
+        scanEntries().stream()
+            .map(ScanEntry::key)
+            .filter(key -> key.toString().endsWith(":cursor"))
+            .map(Write.Delete::new)
+            .toList());
   }
 
   private static void assertClusterEqualsBackup() {
