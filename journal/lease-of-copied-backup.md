@@ -9,7 +9,8 @@ in which case no backup was running.
 
 **Cost.** An unused lease stays until it expires.
 
-**Not changed.** If two copies of one `.partial` file resume at once, the first to finish ends the lease. The other fails
-(`checks/bugs/backup/copied-partial-shares-lease.py`). A lease for each run would leak one at each kill, and shards grant 64.
+**Two running copies.** If two copies of one `.partial` file resumed at once, the first to finish ended the lease, and the other failed
+(`checks/bugs/backup/copied-partial-shares-lease.py`). A resumed file that loses its lease now does what a repeated command would: it resumes or starts again.
+A lease for each run would leak one at each kill, and shards grant 64.
 
 **Test.** checks/bugs/backup/resumed-copy-ends-lease.py.

@@ -18,14 +18,23 @@ the count matched (`checks/bugs/backup/resume-recreates-deleted-key.py`). The ma
 
 **A delete before the key's load.** A model tester set and deleted a key that was not loaded yet, and the load wrote it
 (`checks/bugs/backup/restore-undoes-early-delete.py`). The monitor now starts before the load, which deletes nothing, so any delete
-fails the restore. The cost is that the shards record the loaded keys too. The key is still written, and a delete of an unloaded key
-before a `--resume` is not seen; the cluster then equals the backup.
+fails the restore. The cost is that the shards record the loaded keys too.
+
+The load could still write that key first, and `--resume` missed a delete between the runs (`resume-undoes-early-delete.py`). A batch now holds its locks until
+the monitor has read past them. The marker stores that position, and the lease outlasts an incomplete load, so the next run continues there. If the feed no longer has
+it, the run is refused. Deleting the key again afterwards was rejected: it could delete an application's later write of the same value.
+Each batch now waits for a poll of the feed, every 100 ms. A restore of 600,000 keys into one server on 4 shared CPUs took 11.9 and 12.2 s instead of 7.9 and 7.5 s.
+The first version took 16 s: it ran one check at a time, and waited at the end of each range.
 
 **A failure after the marker's deletion.** A model tester saw that the last check follows that deletion, so `backup` accepted the
 failed cluster. The restore now writes the marker back. A backup that starts between those two commits is not refused at its start,
 and a kill between them leaves no marker.
 
+No order of steps closes that window. The store has no commit that depends on the absence of writes to every key, so some check of the feed is the last one
+before the marker's deletion, and a write and a kill can follow it. The cluster then has the whole backup, compared, and that write. It is the state of a
+successful restore whose application started a moment later, and the killed command has reported no success.
+
 A key whose TTL is within the restore's age may have expired, so its deletion before the comparison is kept but fails nothing.
 
-Tests: `RestoreProcessTest.writeAfterTheComparisonFailsTheRestore`, `resumeDoesNotWriteALoadedKeyAgain`,
+Tests: `RestoreProcessTest.writeAfterTheComparisonFailsTheRestore`, `resumeDoesNotWriteALoadedKeyAgain`, `deleteOfAKeyThatIsNotLoadedIsKeptByARunAndItsResumption`,
 `checks/bugs/outcomes/restore-misses-writes.py`, `checks/bugs/outcomes/resume-restores-deleted-key.py`.

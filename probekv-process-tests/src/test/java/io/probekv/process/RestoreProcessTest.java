@@ -202,6 +202,27 @@ final class RestoreProcessTest {
   }
 
   @Test
+  void deleteOfAKeyThatIsNotLoadedIsKeptByARunAndItsResumption() throws Exception {
+    CompletableFuture<CommandResult> restore;
+    try (Transaction application = client.beginTransaction()) {
+      application.getForUpdate(LAST_KEY);
+      restore = CompletableFuture.supplyAsync(RestoreProcessTest::runRestore);
+      waitUntilFirstBatchCommits(application);
+      application.write(new Write.Delete(LAST_KEY));
+      application.commit();
+    }
+    assertThat(restore.join().assertExitCode(1).errors()).contains(LAST_KEY + " was written");
+    assertThat(runRestore("--resume").assertExitCode(1).errors())
+        .contains(LAST_KEY + " was written");
+    assertThat(client.get(LAST_KEY.toString())).isNull();
+
+    client.getFeedAdmin().setRetention(Duration.ZERO, /* endsLeases= */ true);
+    assertThat(runRestore("--resume").assertExitCode(1).errors())
+        .contains("no longer shows", ":cursor");
+    assertThat(client.get(LAST_KEY.toString())).isNull();
+  }
+
+  @Test
   void resumeDoesNotWriteALoadedKeyAgain() throws Exception {
     Path file = takeBackupWith("deleted.backup", createPut(SHORT_LIVED_KEY, 4 * SHORT_TTL_MS));
     killRestoreAfterFirstBatch(file);

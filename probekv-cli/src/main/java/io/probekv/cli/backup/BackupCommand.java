@@ -2,6 +2,9 @@ package io.probekv.cli.backup;
 
 import io.probekv.cli.common.OutageRetries;
 import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ProbeKvException;
+import io.probekv.client.feed.CursorExpiredException;
+import io.probekv.protocol.feed.FeedRequest;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -110,9 +113,26 @@ public final class BackupCommand implements Callable<Integer> {
 
   private void writeToFile(ProbeKvClient client, BackupLease lease)
       throws IOException, InterruptedException {
+    while (!tryWriteToFile(client, lease)) {
+      spec.commandLine().getErr().println("The resumed backup's lease has ended.");
+    }
+  }
+
+  /** Returns false if a resumed run has lost its lease, which a copy of its file may have ended. */
+  private boolean tryWriteToFile(ProbeKvClient client, BackupLease lease)
+      throws IOException, InterruptedException {
     try (FileDestination destination = new FileDestination(path)) {
       BackupRun run = openBackup(client, lease, destination);
-      run.copyCluster(false);
+      try {
+        run.copyCluster(false);
+      } catch (CursorExpiredException | ProbeKvException e) {
+        if (run.isResumed()
+            && (!(e instanceof ProbeKvException failure)
+                || failure.getDetail().equals(FeedRequest.LEASE_ENDED))) {
+          return false;
+        }
+        throw e;
+      }
       destination.writeBlock(new BackupBlock.End());
       destination.publishFile();
       lease.release();
@@ -124,6 +144,7 @@ public final class BackupCommand implements Callable<Integer> {
               run.describeCopiedKeys(),
               Files.size(path),
               path);
+      return true;
     }
   }
 

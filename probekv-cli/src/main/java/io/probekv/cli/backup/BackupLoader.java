@@ -14,16 +14,22 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a range's entries in a bounded number of concurrent transactions. Each writes only absent
+ * Writes ranges' entries in a bounded number of concurrent transactions. Each writes only absent
  * keys, of one shard, and records them in the restore's marker. No key with a TTL is written twice.
  */
 final class BackupLoader {
   private static final int MAX_BATCH_KEYS = 1000;
   private static final int TARGET_BATCH_BYTES = 256 << 10;
   private static final int MAX_PENDING_BATCHES = 3;
+
+  /** Less than a transaction's idle timeout. */
+  private static final long DELETE_CHECK_TIMEOUT_SECONDS = 10;
 
   /** Repeating a transaction of a restore is harmless, so an unknown outcome may be retried. */
   static final TransactionOptions OPTIONS =
@@ -45,24 +51,25 @@ final class BackupLoader {
   private final ProgressReporter progress;
   private final RestoreMarker marker;
   private final BatchPacer pacer;
-  private final Key progressKey;
-  private long expiringKeyCount;
+  private final Supplier<CompletableFuture<Boolean>> deleteCheck;
 
   BackupLoader(
       ProbeKvClient client,
       RestoreMarker marker,
-      int rangeIndex,
       ProgressReporter progress,
-      BatchPacer pacer) {
+      BatchPacer pacer,
+      Supplier<CompletableFuture<Boolean>> deleteCheck) {
+    this.deleteCheck = deleteCheck;
     this.pacer = pacer;
-    progressKey = marker.getProgressKey(rangeIndex);
     this.marker = marker;
     this.client = client;
     this.progress = progress;
   }
 
-  /** Writes every key of a range, and waits for the commits. */
-  void loadRange(RangeReader reader) throws IOException {
+  /** Writes every key of a range. The last commits may remain for {@link #awaitBatches}. */
+  void loadRange(int rangeIndex, RangeReader reader) throws IOException {
+    Key progressKey = marker.getProgressKey(rangeIndex);
+    long expiringKeyCount = 0;
     for (BackupEntry entry = reader.readEntry(); entry != null; ) {
       int endSlot = client.getClusterMap().findShard(entry.key().getSlot()).endSlot();
       List<BackupEntry> batch = new ArrayList<>();
@@ -79,20 +86,32 @@ final class BackupLoader {
       long batchExpiringCount = batch.stream().filter(each -> !each.isPersistent()).count();
       expiringKeyCount += batchExpiringCount;
       long endProgress = batchExpiringCount == 0 ? 0 : expiringKeyCount;
-      awaitBatches(endProgress == 0 ? MAX_PENDING_BATCHES - 1 : 0);
+      awaitBatches(endProgress > batchExpiringCount ? 0 : MAX_PENDING_BATCHES - 1);
       pacer.awaitCapacity(endSlot, sizeBytes);
-      pendingBatches.add(
-          new PendingBatch(
-              batch,
-              client.runTransactionAsync(
-                  OPTIONS, transaction -> writeAbsentEntries(transaction, batch, endProgress))));
+      pendingBatches.add(new PendingBatch(batch, commitBatch(batch, progressKey, endProgress)));
     }
-    awaitBatches(0);
     progress.recordFinishedRange();
   }
 
+  /** While the change feed is stalled, it waits without the batch's locks. */
+  private CompletableFuture<Long> commitBatch(
+      List<BackupEntry> batch, Key progressKey, long endProgress) {
+    return client
+        .runTransactionAsync(
+            OPTIONS,
+            transaction -> writeAbsentEntries(transaction, batch, progressKey, endProgress))
+        .exceptionallyCompose(
+            error ->
+                (error instanceof CompletionException ? error.getCause() : error)
+                        instanceof TimeoutException
+                    ? deleteCheck
+                        .get()
+                        .thenCompose(unused -> commitBatch(batch, progressKey, endProgress))
+                    : CompletableFuture.failedFuture(error));
+  }
+
   /** Waits until at most {@code maxPendingCount} batches are uncommitted. */
-  private void awaitBatches(int maxPendingCount) {
+  void awaitBatches(int maxPendingCount) {
     while (pendingBatches.size() > maxPendingCount) {
       PendingBatch batch = pendingBatches.remove();
       try {
@@ -112,19 +131,28 @@ final class BackupLoader {
 
   /** {@code endProgress} is the range's progress after this batch, or 0 if no entry has a TTL. */
   private CompletableFuture<Long> writeAbsentEntries(
-      AsyncTransaction transaction, List<BackupEntry> entries, long endProgress) {
+      AsyncTransaction transaction, List<BackupEntry> entries, Key progressKey, long endProgress) {
     List<Key> keys = new ArrayList<>(entries.stream().map(BackupEntry::key).toList());
     if (endProgress != 0) {
       keys.add(progressKey);
     }
     return transaction
         .getAllForUpdate(keys)
+        // An application may have deleted an absent key before these locks.
+        .thenCompose(
+            values ->
+                deleteCheck
+                    .get()
+                    .orTimeout(DELETE_CHECK_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .thenApply(unused -> values))
         .thenCompose(
             values ->
                 transaction
                     .get(marker.getRunKey())
                     .thenAccept(marker::requireOwnRun)
-                    .thenApply(unused -> bufferWrites(transaction, entries, values, endProgress)));
+                    .thenApply(
+                        unused ->
+                            bufferWrites(transaction, entries, values, progressKey, endProgress)));
   }
 
   /** Returns the number of persistent keys written. */
@@ -132,6 +160,7 @@ final class BackupLoader {
       AsyncTransaction transaction,
       List<BackupEntry> entries,
       List<byte @Nullable []> values,
+      Key progressKey,
       long endProgress) {
     long persistentKeyCount = 0;
     long hashSum = 0;

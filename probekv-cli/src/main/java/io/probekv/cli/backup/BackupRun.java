@@ -141,6 +141,10 @@ final class BackupRun {
         + FeedCursor.toInstant(startTimestamp);
   }
 
+  boolean isResumed() {
+    return isResumed;
+  }
+
   /** Makes {@link #copyCluster} return once it has every commit acknowledged so far. */
   void requestStop() {
     isStopRequested = true;

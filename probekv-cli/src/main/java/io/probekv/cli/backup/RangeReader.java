@@ -20,7 +20,7 @@ final class RangeReader {
    */
   private static final long EXPIRY_MARGIN_MS = 750;
 
-  /** One hash tag can fill a bucket beyond this. The bucket is then read once for each part. */
+  /** A part of a bucket that exceeds this is read in several passes. */
   private static final long MAX_LOADED_BYTES = 16 << 20;
 
   private static final int KEY_OVERHEAD_BYTES = 100;
@@ -50,9 +50,10 @@ final class RangeReader {
   private final TreeMap<Key, KeyChanges> changesByKey = new TreeMap<>();
   private final ArrayDeque<BackupEntry> snapshotEntries = new ArrayDeque<>();
   private int nextBucketSlot;
+  private int nextPartIndex;
   private long loadedBytes;
 
-  /** The first key of the next bucket that is not loaded, or null if none of them was. */
+  /** The first key of the next part that is not loaded, or null if none of them was. */
   private @Nullable Key nextPartKey;
 
   private @Nullable IdleTime idleTime;
@@ -106,8 +107,9 @@ final class RangeReader {
       Key firstKey = nextPartKey;
       nextPartKey = null;
       loadedBytes = 0;
-      point.changes.readBucket(
+      point.changes.readPart(
           nextBucketSlot,
+          nextPartIndex,
           change -> {
             Key key = change.write().key();
             if ((firstKey == null || key.compareTo(firstKey) >= 0)
@@ -115,13 +117,14 @@ final class RangeReader {
               loadChange(key, change);
             }
           });
-      if (nextPartKey == null) {
+      if (nextPartKey == null && ++nextPartIndex == point.changes.countParts(nextBucketSlot)) {
+        nextPartIndex = 0;
         nextBucketSlot += point.changes.getSlotsPerBucket();
       }
     }
   }
 
-  /** Leaves the greatest keys to the next part if the loaded ones exceed their limit. */
+  /** Leaves the greatest keys to the next pass if the loaded ones exceed their limit. */
   private void loadChange(Key key, ChangeBuckets.Change change) {
     KeyChanges changes = changesByKey.get(key);
     if (changes == null) {

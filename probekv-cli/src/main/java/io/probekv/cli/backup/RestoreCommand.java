@@ -14,8 +14,10 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -116,30 +118,50 @@ public final class RestoreCommand implements Callable<Integer> {
     PrintWriter messages = spec.commandLine().getErr();
     int threadCount = cluster.getThreadCount(client, ClusterAccess.RESTORE_THREADS_PER_SERVER);
     RestoreMarker marker = new RestoreMarker(point);
+    long earlierLeaseId = isStarted ? client.getLong(marker.getRunKey().toString()) : 0;
     if (isStarted) {
-      long earlierLeaseId = client.getLong(marker.getRunKey().toString());
       if (earlierLeaseId == 0) {
         throw new IllegalStateException(
             "release 1.0.0 or earlier began this restore; resume it with that release's command");
       }
       RestoreAudit.checkCluster(client, point, /* isLoadComplete= */ false, threadCount, messages);
-      writeMarker(client, marker, Objects::nonNull, List.of(marker.createRunWrite()));
-      client.getFeedAdmin().setLease(earlierLeaseId, false);
     } else {
       requireNoKeys(client, point.prefix);
-      writeMarker(
-          client, marker, Objects::isNull, marker.listStartWrites(System.currentTimeMillis()));
     }
     ProgressReporter progress =
         new ProgressReporter(messages, "Restoring", point.listRanges().size());
+    long cursorTimestamp = isStarted ? client.getLong(marker.getCursorKey().toString()) : 0;
     try (RestoreWriteMonitor monitor =
-        new RestoreWriteMonitor(client, marker, point.prefix, messages)) {
+        new RestoreWriteMonitor(client, marker, point.prefix, cursorTimestamp, messages)) {
+      List<Write> startWrites =
+          new ArrayList<>(
+              isStarted
+                  ? List.of(marker.createRunWrite())
+                  : marker.listStartWrites(System.currentTimeMillis()));
+      startWrites.add(monitor.createCursorWrite());
+      writeMarker(client, marker, runId -> (runId != null) == isStarted, startWrites);
+      monitor.keepLease();
+      if (isStarted) {
+        client.getFeedAdmin().setLease(earlierLeaseId, false);
+      }
+      // Each thread keeps its loader, so that its ranges' waits for the feed overlap.
+      Map<Thread, BackupLoader> loadersByThread = new ConcurrentHashMap<>();
       SlotRanges.processRanges(
           point.listRanges(),
           threadCount,
           index ->
-              new BackupLoader(client, marker, index, progress, monitor::awaitCapacity)
-                  .loadRange(point.openRange(index)));
+              loadersByThread
+                  .computeIfAbsent(
+                      Thread.currentThread(),
+                      unused ->
+                          new BackupLoader(
+                              client,
+                              marker,
+                              progress,
+                              monitor::awaitCapacity,
+                              monitor::checkDeletes))
+                  .loadRange(index, point.openRange(index)));
+      loadersByThread.values().forEach(loader -> loader.awaitBatches(0));
       monitor.startComparison();
       RestoreAudit.checkCluster(client, point, /* isLoadComplete= */ true, threadCount, messages);
       monitor.checkComparison();
@@ -215,7 +237,7 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /** Throws unless the marker's run id, or null, is this run's or passes {@code isAcceptable}. */
-  private static void writeMarker(
+  static void writeMarker(
       ProbeKvClient client,
       RestoreMarker marker,
       Predicate<byte @Nullable []> isAcceptable,

@@ -26,6 +26,7 @@ final class RestoreMarker {
   private final Key progressPrefix;
   private final Key runKey;
   private final Key hashSumKey;
+  private final Key cursorKey;
   private final byte[] runId = Decimals.formatLong(new SecureRandom().nextLong() | 1);
 
   RestoreMarker(RestorePoint point) {
@@ -33,6 +34,7 @@ final class RestoreMarker {
     counterKey = Key.of(name);
     startTimeKey = Key.of(name + ":start-time");
     hashSumKey = Key.of(name + ":hash-sum");
+    cursorKey = Key.of(name + ":cursor");
     runKey = Key.of(name + ":run");
     progressPrefix = Key.of(name + ":range-");
   }
@@ -63,6 +65,7 @@ final class RestoreMarker {
   boolean isOwnKey(Key key) {
     return key.equals(counterKey)
         || key.equals(runKey)
+        || key.equals(cursorKey)
         || key.equals(hashSumKey)
         || key.equals(startTimeKey)
         || key.startsWith(progressPrefix);
@@ -103,6 +106,15 @@ final class RestoreMarker {
   /** Counts a range's loaded keys with a TTL. */
   Key getProgressKey(int rangeIndex) {
     return Key.of(progressPrefix.toString() + rangeIndex);
+  }
+
+  /** Until the load ends, it holds a timestamp up to which no application has deleted a key. */
+  Key getCursorKey() {
+    return cursorKey;
+  }
+
+  Write createCursorWrite(long timestamp) {
+    return new Write.Put(cursorKey, Decimals.formatLong(timestamp), 0);
   }
 
   Key getRunKey() {

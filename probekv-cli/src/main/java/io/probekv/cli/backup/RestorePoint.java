@@ -46,6 +46,7 @@ final class RestorePoint implements Closeable {
           addChanges(entry);
         }
       }
+      changes.divideLargeBuckets();
     } catch (IOException | RuntimeException e) {
       changes.close();
       throw e;

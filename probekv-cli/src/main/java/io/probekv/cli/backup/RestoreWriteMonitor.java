@@ -2,6 +2,7 @@ package io.probekv.cli.backup;
 
 import io.probekv.cli.feed.ChangesCommand;
 import io.probekv.client.ProbeKvClient;
+import io.probekv.client.feed.CursorExpiredException;
 import io.probekv.client.feed.FeedBatch;
 import io.probekv.client.feed.FeedCommit;
 import io.probekv.client.feed.FeedCursor;
@@ -12,10 +13,15 @@ import io.probekv.protocol.Write;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds in the change feed the writes to restored keys that follow the load. The comparison reads
  * each range at its own snapshot, so it cannot see those after that snapshot. It also finds deletes
- * during the load, which would hide them by writing the absent key.
+ * during the load, which would undo them by writing the absent key. Its lease outlasts an
+ * incomplete load, so that a later run can continue from the marker's cursor.
  */
 final class RestoreWriteMonitor implements AutoCloseable {
   private record FoundWrite(Key key, long timestamp) {}
@@ -35,7 +42,6 @@ final class RestoreWriteMonitor implements AutoCloseable {
   }
 
   private static final int WINDOW_BYTES = 1 << 20;
-  private static final long POLL_INTERVAL_MS = 5;
 
   private final Map<Integer, LoadWindow> windowsByEndSlot = new ConcurrentHashMap<>();
   private final ProbeKvClient client;
@@ -48,32 +54,118 @@ final class RestoreWriteMonitor implements AutoCloseable {
   private final FutureTask<Boolean> loadReader;
   private final FutureTask<Boolean> reader;
 
+  private final ExecutorService timestampThread = Executors.newSingleThreadExecutor();
+  private final long startTimestamp;
+
+  /** Shared by the calls of {@link #checkDeletes} that precede its read. */
+  private @Nullable CompletableFuture<Long> nextTimestamp;
+
+  /** Completes when {@link #readTimestamp} next rises, or fails with {@link #loadReader}. */
+  private volatile CompletableFuture<Boolean> nextProgress = new CompletableFuture<>();
+
+  private volatile boolean keepsLease;
   private volatile long readTimestamp;
   private volatile long loadedTimestamp = Long.MAX_VALUE;
   private volatile long comparedTimestamp = Long.MAX_VALUE;
 
-  /** Starts after every commit that has been acknowledged. */
+  /** Starts after {@code cursorTimestamp}, or if that is 0, after every acknowledged commit. */
   RestoreWriteMonitor(
-      ProbeKvClient client, RestoreMarker marker, Key prefix, PrintWriter messages) {
+      ProbeKvClient client,
+      RestoreMarker marker,
+      Key prefix,
+      long cursorTimestamp,
+      PrintWriter messages) {
     this.client = client;
     this.marker = marker;
     this.prefix = prefix;
     this.messages = messages;
     lease = new BackupLease(client, messages);
     long leaseTimestamp = lease.acquire(marker.getLeaseId()).resolvedTimestamp();
-    long startTimestamp = Math.max(leaseTimestamp, SnapshotScanner.readTimestamp(client));
-    loadReader =
-        new FutureTask<>(
-            () -> requireNoWrite(Write.Delete.class, startTimestamp, () -> loadedTimestamp), true);
+    startTimestamp =
+        cursorTimestamp != 0
+            ? cursorTimestamp
+            : Math.max(leaseTimestamp, SnapshotScanner.readTimestamp(client));
+    loadReader = new FutureTask<>(this::readLoad, true);
     reader =
         new FutureTask<>(
             () ->
                 requireNoWrite(
                     Write.class,
                     Math.max(startTimestamp, loadedTimestamp),
-                    () -> comparedTimestamp),
+                    () -> comparedTimestamp,
+                    unused -> {}),
             true);
     new Thread(loadReader, "restore-delete-monitor").start();
+  }
+
+  private void readLoad() {
+    try {
+      requireNoDelete();
+    } catch (RuntimeException | Error e) {
+      nextProgress.completeExceptionally(e);
+      throw e;
+    }
+  }
+
+  private void requireNoDelete() {
+    try {
+      requireNoWrite(
+          Write.Delete.class, startTimestamp, () -> loadedTimestamp, this::recordProgress);
+    } catch (CursorExpiredException e) {
+      throw new IllegalStateException(
+          "the change feed no longer shows whether an application has deleted keys since the"
+              + " restore started; if none has, delete the key "
+              + marker.getCursorKey()
+              + " and run the restore with --resume",
+          e);
+    }
+  }
+
+  Write createCursorWrite() {
+    return marker.createCursorWrite(startTimestamp);
+  }
+
+  /** Call it once the marker has this run's id, by which a later run ends the lease. */
+  void keepLease() {
+    keepsLease = true;
+  }
+
+  /** Completes once the feed has shown that no key was deleted before this call. */
+  synchronized CompletableFuture<Boolean> checkDeletes() {
+    if (nextTimestamp == null) {
+      nextTimestamp = CompletableFuture.supplyAsync(this::readNextTimestamp, timestampThread);
+    }
+    return nextTimestamp.thenCompose(this::awaitProgress);
+  }
+
+  private long readNextTimestamp() {
+    synchronized (this) {
+      nextTimestamp = null;
+    }
+    return SnapshotScanner.readTimestamp(client);
+  }
+
+  private CompletableFuture<Boolean> awaitProgress(long timestamp) {
+    // In this order, no progress is missed between the two reads.
+    CompletableFuture<Boolean> progress = nextProgress;
+    return readTimestamp >= timestamp
+        ? CompletableFuture.completedFuture(true)
+        : progress.thenCompose(unused -> awaitProgress(timestamp));
+  }
+
+  /** The feed has no delete up to {@code timestamp}. */
+  private void recordProgress(long timestamp) {
+    CompletableFuture<Boolean> progress = nextProgress;
+    readTimestamp = timestamp;
+    nextProgress = new CompletableFuture<>();
+    progress.complete(true);
+    if (keepsLease) {
+      writeCursor(marker.createCursorWrite(timestamp));
+    }
+  }
+
+  private void writeCursor(Write write) {
+    RestoreCommand.writeMarker(client, marker, unused -> false, List.of(write));
   }
 
   /**
@@ -94,12 +186,7 @@ final class RestoreWriteMonitor implements AutoCloseable {
 
   private void awaitLoadReader(long timestamp) throws IOException {
     try {
-      while (readTimestamp < timestamp && !loadReader.isDone()) {
-        Thread.sleep(POLL_INTERVAL_MS);
-      }
-      if (loadReader.isDone()) {
-        SlotRanges.awaitResult(loadReader);
-      }
+      SlotRanges.awaitResult(awaitProgress(timestamp));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted before the feed reached " + timestamp);
@@ -107,15 +194,17 @@ final class RestoreWriteMonitor implements AutoCloseable {
   }
 
   /** Makes every later write a conflict. Call it once the load has ended. */
-  void startComparison() {
+  void startComparison() throws IOException, InterruptedException {
     loadedTimestamp = SnapshotScanner.readTimestamp(client);
     new Thread(reader, "restore-write-monitor").start();
+    SlotRanges.awaitResult(loadReader);
+    writeCursor(new Write.Delete(marker.getCursorKey()));
+    keepsLease = false;
   }
 
   /** Throws {@link IllegalStateException} if a restored key has been written so far. */
   void checkComparison() throws IOException, InterruptedException {
     comparedTimestamp = SnapshotScanner.readTimestamp(client);
-    SlotRanges.awaitResult(loadReader);
     SlotRanges.awaitResult(reader);
   }
 
@@ -127,25 +216,34 @@ final class RestoreWriteMonitor implements AutoCloseable {
                 RestoreMarker.PREFIX,
                 write -> marker.isOwnKey(write.key()),
                 comparedTimestamp,
-                () -> Long.MAX_VALUE));
-    requireNoWrite(Write.class, comparedTimestamp, deletion::timestamp);
+                () -> Long.MAX_VALUE,
+                unused -> {}));
+    requireNoWrite(Write.class, comparedTimestamp, deletion::timestamp, unused -> {});
   }
 
   private void requireNoWrite(
-      Class<? extends Write> writeType, long afterTimestamp, LongSupplier endTimestamp) {
+      Class<? extends Write> writeType,
+      long afterTimestamp,
+      LongSupplier endTimestamp,
+      LongConsumer onProgress) {
     FoundWrite write =
         findWrite(
             prefix,
             candidate -> writeType.isInstance(candidate) && !marker.isOwnKey(candidate.key()),
             afterTimestamp,
-            endTimestamp);
+            endTimestamp,
+            onProgress);
     if (write != null) {
       throw RestoreAudit.createConflict("key " + write.key() + " was written");
     }
   }
 
   private @Nullable FoundWrite findWrite(
-      Key keyPrefix, Predicate<Write> isMatch, long afterTimestamp, LongSupplier endTimestamp) {
+      Key keyPrefix,
+      Predicate<Write> isMatch,
+      long afterTimestamp,
+      LongSupplier endTimestamp,
+      LongConsumer onProgress) {
     FeedCursor cursor = new FeedCursor(client.getClusterMap().clusterId(), afterTimestamp);
     try (Subscription subscription =
         client.subscribe(new FeedOptions(cursor, keyPrefix, 0, 1, marker.getLeaseId()))) {
@@ -159,7 +257,7 @@ final class RestoreWriteMonitor implements AutoCloseable {
           }
         }
         timestamp = batch.getResolvedTimestamp();
-        readTimestamp = timestamp;
+        onProgress.accept(timestamp);
       }
     }
     return null;
@@ -169,6 +267,9 @@ final class RestoreWriteMonitor implements AutoCloseable {
   public void close() {
     loadReader.cancel(true);
     reader.cancel(true);
-    lease.close();
+    timestampThread.shutdownNow();
+    if (!keepsLease) {
+      lease.close();
+    }
   }
 }

@@ -215,6 +215,6 @@ final class FeedMerger {
     }
     return options.leaseId() == FeedRequest.NO_LEASE
         ? createFeedOffError()
-        : new ProbeKvException(ErrorCode.ERR, "the backup's lease on the change feed has ended");
+        : new ProbeKvException(ErrorCode.ERR, FeedRequest.LEASE_ENDED);
   }
 }
