@@ -67,7 +67,7 @@ final class SnapshotReadFaultTest extends TwoShardFixture {
     var unused = observer.openConnection(0).sendRequest(new TxnRequest.Get(List.of(firstKey)));
     simulator.runForMs(5);
     ShardMessage.ReadSnapshot read = (ShardMessage.ReadSnapshot) reads.get(0).message();
-    for (int waitId = 1; waitId <= 20_003; waitId++) {
+    for (int waitId = read.waitId() + 1; waitId <= read.waitId() + 20_003; waitId++) {
       network.deliverMessage(
           new Envelope(
               observer.getId(),
