@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class RespPipeline {
   private final LoopContext context;
   private final RespService service;
+  private final StartGate startGate = new StartGate();
   private @Nullable Node node;
 
   public RespPipeline(LoopContext context) {
@@ -22,7 +23,8 @@ public final class RespPipeline {
     this.service =
         new RespService(
             loop,
-            new SessionAccess.SessionFactory(loop, context::findCoordinator),
+            new SessionAccess.SessionFactory(
+                loop, () -> startGate.isOpen() ? context.findCoordinator() : null),
             this::isMember,
             new SecureRandom());
   }
@@ -37,6 +39,7 @@ public final class RespPipeline {
    */
   public ServerLoop.MessageHandler attachNode(Node node) {
     this.node = node;
+    startGate.scheduleOpening(context.getLoop());
     return (senderId, message) -> {
       if (message instanceof TokenMessage tokenMessage) {
         service.getTokenRouter().handleMessage(senderId, tokenMessage);

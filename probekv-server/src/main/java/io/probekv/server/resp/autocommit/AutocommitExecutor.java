@@ -6,6 +6,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.retry.RetryPolicy;
+import io.probekv.server.net.LoopContext;
 import io.probekv.server.resp.attempt.ClientIdentity;
 import io.probekv.server.resp.attempt.CoordinatorAccess;
 import io.probekv.server.resp.codec.RespValue;
@@ -143,7 +144,7 @@ public final class AutocommitExecutor {
                 if (reply instanceof TxnReply.Page page) {
                   output.accept(scan.encodePage(page, client.address(), context.loop.getRandom()));
                 } else {
-                  call.handleFailure((Reply.Failure) reply);
+                  handleFailure(call, (Reply.Failure) reply);
                 }
               });
           return attempt::sendRollback;
@@ -246,7 +247,7 @@ public final class AutocommitExecutor {
                             >= MIN_REPORTED_WAIT_MS) {
                       onFailure.accept(TOTAL_LOCK_TIMEOUT);
                     } else {
-                      call.handleFailure(failure);
+                      handleFailure(call, failure);
                     }
                   });
           currentAttempt = attempt;
@@ -254,6 +255,14 @@ public final class AutocommitExecutor {
           return attempt::abort;
         },
         onFailure);
+  }
+
+  /** The turn that starts the server can take seconds, so no command may wait for it. */
+  private static void handleFailure(RetryLoop call, Reply.Failure failure) {
+    if (failure.equals(LoopContext.NOT_STARTED)) {
+      call.abort(failure);
+    }
+    call.handleFailure(failure);
   }
 
   private void startRetries(

@@ -1,0 +1,14 @@
+# Plain commands took 3 s at a starting server
+
+**Found by** a model tester, in 40 of 207,551 commands on saturated CPUs. A stock client resends after 2 s, so a write could apply twice.
+
+**Cause.** A loop opens its replicas in one turn, which took 0.3 to 0.7 s beside a test suite. No timeout fires during it. A command that was retried
+before that turn, or that arrived in it, had its 1.6 s in addition.
+
+**Fix.** A server that has not started fails a plain command at once. It counts as started only after the loop has read the input of that turn, so such a command never runs.
+
+**Cost.** A plain command no longer waits for a start that is under 1.6 s away.
+
+**Limit.** The error still arrives only after the turn. A process that gets no CPU for 2 s cannot answer within 2 s.
+
+**Tests.** `StartingServerTest`.
