@@ -12,7 +12,10 @@ load. A shutdown's transfers now drain for 1 s instead of 100 ms. They cannot dr
 a deferred request, and a first request can hold locks on other shards, so the drain's timeout is what breaks such a cycle.
 
 A third model tester then lost transfers that lock two of the server's shards in two requests: each drain deferred, after 20 ms, the holders that
-the other awaited. A shutdown now admits lock holders for 500 ms. One whose second request comes later than that can still lose its locks.
+the other awaited. A shutdown now admits lock holders for 500 ms.
+
+That only moved the cycle to 500 ms, as a fourth model tester showed with transfers that first lock another server's key. The loops now share the set of
+transactions that a drain awaits, and admit those until the end. Other holders are still deferred after 500 ms, because the next leader lets them keep their locks.
 
 **Cost.** With a slow holder, a stop takes up to 4.5 s longer, during which new transactions must use other coordinators.
 In the last second, new locks on that shard wait.

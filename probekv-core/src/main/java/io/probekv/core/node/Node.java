@@ -95,7 +95,8 @@ public final class Node {
             context.activeVersion::getClusterVersion,
             context.settings.cacheBytes(),
             context.settings.stripes(),
-            context.settings.flow());
+            context.settings.flow(),
+            context.shutdownHolders);
     replicaHost =
         new ReplicaHost(
             loop, logStore, store, context.localReplicas, this::openStateMachine, placement);

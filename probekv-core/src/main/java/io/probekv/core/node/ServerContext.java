@@ -2,10 +2,13 @@ package io.probekv.core.node;
 
 import io.probekv.core.placement.ActiveVersion;
 import io.probekv.core.replication.host.LocalReplicas;
+import io.probekv.protocol.TxnId;
 import io.probekv.protocol.cluster.ClusterMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
@@ -19,6 +22,7 @@ public final class ServerContext {
   final boolean isBootstrapping;
   final Consumer<ClusterMap> mapListener;
   final LocalReplicas localReplicas = new LocalReplicas();
+  final Set<TxnId> shutdownHolders = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Node> nodesByLoop = new HashMap<>();
 
   /** Creates the context of a process that does not save the cluster's time. */

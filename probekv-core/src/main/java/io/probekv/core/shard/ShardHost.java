@@ -20,6 +20,7 @@ import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.stripe.StripeSettings;
 import io.probekv.protocol.ContentionReport;
+import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
@@ -34,6 +35,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -59,12 +61,21 @@ public final class ShardHost {
       IntSupplier clusterVersion,
       long cacheBytes,
       StripeSettings stripeSettings,
-      FlowSettings flow) {
+      FlowSettings flow,
+      Set<TxnId> shutdownHolders) {
     cache = new VersionCache(cacheBytes);
     KeyLoader keyLoader = new KeyLoader(store, cache, loop.getMeters(), loop::getMonotonicMicros);
     this.environment =
         new ShardEnvironment(
-            loop, router, clock, keyLoader, isDiskFull, clusterVersion, stripeSettings, flow);
+            loop,
+            router,
+            clock,
+            keyLoader,
+            isDiskFull,
+            clusterVersion,
+            stripeSettings,
+            flow,
+            shutdownHolders);
     pins = new SnapshotPins(loop, store, environment.readBudget);
     prefetcher = keyLoader.getPrefetcher();
     contention = new ContentionSampler(loop);

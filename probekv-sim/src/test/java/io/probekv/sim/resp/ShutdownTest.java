@@ -6,7 +6,9 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.resp.SimRespCluster.Client;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A server shuts down while a transaction holds a lock on a shard that it leads. */
@@ -78,6 +80,43 @@ class ShutdownTest {
     assertThat(client.runCommand("TXN.COMMIT " + token + " SET {a}c 1")).isEqualTo("+OK");
   }
 
+  /** Each of two drains awaits a transfer, which then needs a lock of the other shard. */
+  @Test
+  void holderThatAnotherDrainAwaitsIsAdmittedUntilTheEnd() {
+    int serverId =
+        IntStream.rangeClosed(1, SimRespCluster.SERVER_COUNT)
+            .filter(id -> listLedShardIds(id).size() > 1)
+            .findFirst()
+            .orElseThrow();
+    Client payer = resp.connect(serverId % SimRespCluster.SERVER_COUNT + 1, 0);
+    List<Integer> shardIds = listLedShardIds(serverId);
+    List<String> earlierTokens = beginOnShards(payer, shardIds, "earlier");
+    startHandover(serverId);
+    resp.simulator.runForMs(100);
+    List<String> tokens = beginOnShards(payer, shardIds, "payer");
+    earlierTokens.forEach(token -> payer.runCommand("TXN.ROLLBACK " + token));
+    resp.simulator.runForMs(700);
+
+    Key payee = resp.cluster.findKey(shardIds.get(1), "payee");
+    assertThat(payer.runCommand("TXN.GETFORUPDATE " + tokens.get(0) + " " + payee))
+        .isEqualTo("[nil]");
+    assertThat(payer.runCommand("TXN.COMMIT " + tokens.get(0) + " SET " + payee + " 1"))
+        .isEqualTo("+OK");
+  }
+
+  private List<Integer> listLedShardIds(int serverId) {
+    return resp.cluster.getMap().shards().stream()
+        .map(ShardInfo::id)
+        .filter(shardId -> resp.cluster.getLeaderId(shardId) == serverId)
+        .toList();
+  }
+
+  private List<String> beginOnShards(Client sender, List<Integer> shardIds, String prefix) {
+    return shardIds.stream()
+        .map(id -> sender.beginTransaction("GETFORUPDATE " + resp.cluster.findKey(id, prefix)))
+        .toList();
+  }
+
   /** Returns the token of the only lock holder, which began after the start of the shutdown. */
   private String beginDuringShutdown() {
     String earlierToken = client.beginTransaction("GETFORUPDATE a");
@@ -89,7 +128,11 @@ class ShutdownTest {
   }
 
   private void startHandover() {
-    SimServer server = resp.cluster.getServer(leaderId);
+    startHandover(leaderId);
+  }
+
+  private void startHandover(int serverId) {
+    SimServer server = resp.cluster.getServer(serverId);
     server
         .getProcess()
         .getLoops()

@@ -3,7 +3,9 @@ package io.probekv.core.shard.drain;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.locking.ShardTransaction;
 import io.probekv.core.shard.locking.TransactionRegistry;
+import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.ShardMessage;
+import java.util.List;
 
 /**
  * Delays a leadership transfer until the transactions that would lose locks in it have prepared or
@@ -23,13 +25,16 @@ public final class TransferDrain {
   private static final long LOCK_HOLDER_ADMISSION_MS = 20;
 
   /**
-   * All of a server's shards drain at once, and each would await the holders that another defers.
+   * A holder that is admitted later could lose its lock, which the next leader would let it keep.
+   * One that another drain of this server awaits is always admitted, since a deferral would abort
+   * it.
    */
   private static final long SHUTDOWN_ADMISSION_MS = SHUTDOWN_TIMEOUT_MS / 2;
 
   private final LeaderContext context;
   private final TransactionRegistry registry;
   private final Runnable onDrained;
+  private final boolean isShutdown;
   private final long startMs;
   private final long timeoutMs;
   private final long admissionMs;
@@ -39,6 +44,7 @@ public final class TransferDrain {
     this.context = context;
     this.registry = registry;
     this.onDrained = onDrained;
+    this.isShutdown = isShutdown;
     startMs = context.loop.getMonotonicMs();
     timeoutMs = isShutdown ? SHUTDOWN_TIMEOUT_MS : TIMEOUT_MS;
     admissionMs = isShutdown ? SHUTDOWN_ADMISSION_MS : LOCK_HOLDER_ADMISSION_MS;
@@ -51,7 +57,9 @@ public final class TransferDrain {
   public boolean shouldDefer(ShardMessage message) {
     return message instanceof ShardMessage.Acquire acquire
         && registry.findTransaction(acquire.txnId()) == null
-        && (acquire.options().first() || getElapsedMs() >= admissionMs);
+        && (acquire.options().first()
+            || (getElapsedMs() >= admissionMs
+                && !context.environment.shutdownHolders.contains(acquire.txnId())));
   }
 
   /** Runs {@code onDrained} now or later, unless the leadership ends first. */
@@ -59,8 +67,15 @@ public final class TransferDrain {
     if (context.log.isClosed()) {
       return;
     }
-    if (getElapsedMs() < timeoutMs
-        && registry.getTransactions().stream().anyMatch(this::isAwaited)) {
+    List<TxnId> awaitedIds =
+        registry.getTransactions().stream()
+            .filter(this::isAwaited)
+            .map(ShardTransaction::getTxnId)
+            .toList();
+    if (isShutdown) {
+      context.environment.shutdownHolders.addAll(awaitedIds);
+    }
+    if (getElapsedMs() < timeoutMs && !awaitedIds.isEmpty()) {
       context.loop.schedule(1, this::pollTransactions);
     } else {
       context.log.flushCommands();

@@ -13,6 +13,7 @@ import io.probekv.core.stripe.StripeSettings;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.TxnId;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.peer.CoordinatorMessage;
@@ -20,6 +21,7 @@ import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,10 @@ public final class ShardEnvironment {
   public final PairLimit pairLimit = new PairLimit();
   final FeedReadQueue feedReads = new FeedReadQueue();
   public final PendingReads pendingReads;
+
+  /** The transactions that a shutdown's drain has awaited on any loop. All loops share the set. */
+  public final Set<TxnId> shutdownHolders;
+
   private int replicaCount = 1;
 
   public ShardEnvironment(
@@ -50,7 +56,9 @@ public final class ShardEnvironment {
       BooleanSupplier isDiskFull,
       IntSupplier clusterVersion,
       StripeSettings stripeSettings,
-      FlowSettings flow) {
+      FlowSettings flow,
+      Set<TxnId> shutdownHolders) {
+    this.shutdownHolders = shutdownHolders;
     this.flow = flow;
     this.stripeSettings = stripeSettings;
     this.loop = loop;
