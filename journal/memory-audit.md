@@ -9,7 +9,7 @@ showed no bound. Arrays, closures, timers, Netty's buffers and RocksDB were not 
 | Structure | Before | Now | Test in `RetainedMemoryTest` |
 |---|---|---|---|
 | Fences | 33 s of refusals, uncharged, on every replica | Charged. Above an eighth of a replica's share of the budget, its leader drops those older than 1 to 2 s. | `fencesAreChargedOnFollowers*`: all 400,000 were kept |
-| Snapshot reads that wait for a quorum, a ceiling, a writer, the disk or history | Counts of up to 20,000 a shard, or none; each resend added a copy | Charged until the first answer, and refused while memory is short | `readsThatWaitForAWriter*`: 433 MB with a budget of 134 MB |
+| Snapshot reads that wait for a quorum, a ceiling, a writer, the disk or history | Counts of up to 20,000 a shard, or none; each resend added a copy | Charged until the answer, and refused while memory is short. Resent copies are dropped. | `readsThatWaitForAWriter*`: 433 MB with a budget of 134 MB; `resentCopiesOfAWaitingRead*` |
 | Unstored feed entries | Only by the dirty versions, which can be a third of their size | The replica stops applying above an eighth of its share, or 1 MiB | `followerWithAStalledStore*` |
 | Calls deferred by a split | 50,000 of any size | Charged, and refused while memory is short | Not reproduced |
 | Messages deferred by a transfer | 16 MiB a shard, without conditions and objects | Charged in full | Not reproduced |

@@ -158,6 +158,24 @@ class RetainedMemoryTest extends TwoShardFixture {
   }
 
   @Test
+  void resentCopiesOfAWaitingReadNeitherAddToItsChargeNorReleaseIt() {
+    ShardMessage.Prepare sample = capturePrepare();
+    holdMessages(message -> message instanceof ShardMessage.Decide);
+    var unused = startCommit();
+    waitUntilPrepared(1);
+    List<Key> keys = Collections.nCopies(20_000, firstKey);
+    MemoryBudget memory = getLeader(1).getProcess().getLoop(0).getMemory();
+
+    for (int i = 0; i < 30; i++) {
+      sendToLeader(
+          new ShardMessage.ReadSnapshot(
+              1, createTxnId(sample, 0), 1, ShardMessage.SnapshotMode.READ_LATEST, 0, keys));
+      simulator.runForMs(2);
+      assertThat(memory.getUsedBytes() / Costs.estimateKeys(keys)).isEqualTo(1);
+    }
+  }
+
+  @Test
   void followerWithAStalledStoreKeepsFewFeedEntries() {
     getLeader(1)
         .getNode(1)

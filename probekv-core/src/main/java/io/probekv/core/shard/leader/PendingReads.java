@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Charges the snapshot reads that a loop's leaders have not answered, with their resent copies. */
+/** Charges the snapshot reads that a loop's leaders have not answered. */
 public final class PendingReads {
   private record ReadId(TxnId txnId, int waitId) {}
 
@@ -26,6 +26,11 @@ public final class PendingReads {
   PendingReads(MemoryBudget memory, int loopCount) {
     this.memory = memory;
     guaranteedBytes = memory.getLimitBytes() / 4 / loopCount;
+  }
+
+  /** Returns whether {@code read} is a resent copy, whose original will be answered. */
+  public boolean containsRead(ShardMessage.ReadSnapshot read) {
+    return !entries.isEmpty() && entries.containsKey(new ReadId(read.txnId(), read.waitId()));
   }
 
   /** Charges {@code read} until it is answered. Returns false if it must be refused. */

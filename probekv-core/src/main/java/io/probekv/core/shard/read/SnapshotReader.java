@@ -60,6 +60,10 @@ public final class SnapshotReader {
   }
 
   public void readSnapshot(ShardMessage.ReadSnapshot read) {
+    // Any answer releases the read's charge, so no other copy may wait for one.
+    if (environment.pendingReads.containsRead(read)) {
+      return;
+    }
     if (!environment.pendingReads.tryAddRead(read)) {
       environment.rejectCall(read, ErrorCode.OVERLOADED, "has no memory for more waiting reads");
       return;
