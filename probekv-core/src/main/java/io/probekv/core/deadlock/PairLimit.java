@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class PairLimit {
   /** A shard's leader. */
   public interface Host {
-    /** Fails the call {@code waitId} of {@code txnId} with {@code OVERLOADED}, if it waits here. */
+    /**
+     * Fails {@code txnId} with {@code OVERLOADED}, if its call or intents {@code waitId} wait here.
+     */
     void refuseWait(TxnId txnId, int waitId);
   }
 
@@ -30,8 +32,11 @@ public final class PairLimit {
 
   private static final int DURATION_PERIODS = 4;
 
-  /** The loop counts as saturated if a period starts this late. */
+  /** A period that starts this long after it was due is late. */
   private static final long MAX_PERIOD_DELAY_MS = 100;
+
+  /** A pause makes one period late, and its backlog perhaps another. */
+  private static final int SATURATED_LATE_PERIOD_COUNT = 3;
 
   private static final class TransactionPairs {
     final LockOwner owner;
@@ -55,6 +60,9 @@ public final class PairLimit {
   private @Nullable TxnId lastVictim;
   private int remainingPeriodCount;
   private long nextPeriodMs;
+
+  /** Each late period adds one, and each other period subtracts one. */
+  private int latePeriodCount;
 
   /** Takes one of {@code waiters} for each pair that {@code host} reports in this period. */
   public void recordPairs(Host host, Collection<Waiter> waiters) {
@@ -82,9 +90,13 @@ public final class PairLimit {
     }
     denseTransactions = collectDenseTransactions();
     waitersByHost.clear();
+    latePeriodCount =
+        nowMs - nextPeriodMs >= MAX_PERIOD_DELAY_MS
+            ? Math.min(SATURATED_LATE_PERIOD_COUNT, latePeriodCount + 1)
+            : Math.max(0, latePeriodCount - 1);
     if (denseTransactions.isEmpty()) {
       lastVictim = null;
-    } else if (nowMs - nextPeriodMs >= MAX_PERIOD_DELAY_MS) {
+    } else if (latePeriodCount == SATURATED_LATE_PERIOD_COUNT) {
       remainingPeriodCount = DURATION_PERIODS;
     }
     nextPeriodMs = nowMs + DetectorLimits.REFRESH_INTERVAL_MS;

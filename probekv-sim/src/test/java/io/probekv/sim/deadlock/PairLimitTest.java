@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,16 +51,61 @@ final class PairLimitTest {
     fixture.simulator.runForMs(500);
     assertThat(backlog).map(ScriptedTransaction::getErrorCode).containsOnlyNulls();
 
-    fixture.cluster.getServers().forEach(server -> server.getProcess().pause());
-    fixture.simulator.runForMs(350);
-    fixture.cluster.getServers().forEach(server -> server.getProcess().resume());
-    fixture.simulator.runForMs(500);
+    runLongTurns(fixture, 1);
+    assertThat(backlog).map(ScriptedTransaction::getErrorCode).containsOnlyNulls();
+
+    runLongTurns(fixture, 3);
     holder.rollBack();
 
     List<ErrorCode> codes = fixture.awaitErrorCodes(backlog);
     assertThat(codes.subList(0, 32)).containsOnlyNulls();
     assertThat(codes.subList(140, 160)).containsOnly(ErrorCode.OVERLOADED);
     fixture.assertNoLeaks();
+  }
+
+  /** Each commit is withdrawn for its fee, and has only intents on the accounts' server. */
+  @Test
+  void saturatedLoopRefusesTheYoungestOfManyDenseIntents() {
+    DeadlockFixture fixture = DeadlockFixture.createWithFixedLeaders(1);
+    Key fee = fixture.cluster.findKey(2, "fee");
+    List<Key> keys =
+        IntStream.range(0, 30)
+            .mapToObj(index -> fixture.cluster.findKey(1, "account" + index + ":"))
+            .toList();
+    ScriptedTransaction feeHolder = fixture.beginHolder(fee);
+    List<ScriptedTransaction> backlog =
+        IntStream.range(0, 100)
+            .mapToObj(index -> fixture.beginHolder(Key.of("payer" + index)))
+            .toList();
+    for (ScriptedTransaction transaction : backlog) {
+      transaction.commitWrites(
+          Stream.concat(keys.stream(), Stream.of(fee))
+              .map(key -> new Write.Add(key, 1, Write.NO_FLOOR))
+              .toArray(Write[]::new));
+    }
+    fixture.simulator.runForMs(1000);
+    List<ScriptedTransaction> holders = keys.stream().map(fixture::beginHolder).toList();
+    fixture.simulator.runForMs(1000);
+
+    runLongTurns(fixture, 3);
+    feeHolder.rollBack();
+    holders.forEach(ScriptedTransaction::rollBack);
+
+    List<ErrorCode> codes = fixture.awaitErrorCodes(backlog);
+    assertThat(codes.subList(0, 60)).containsOnlyNulls();
+    assertThat(codes.subList(75, 100)).containsOnly(ErrorCode.OVERLOADED);
+    fixture.assertNoLeaks();
+  }
+
+  /** Stops all servers for 350 ms, {@code turnCount} times in succession. */
+  private static void runLongTurns(DeadlockFixture fixture, int turnCount) {
+    for (int i = 0; i < turnCount; i++) {
+      fixture.cluster.getServers().forEach(server -> server.getProcess().pause());
+      fixture.simulator.runForMs(350);
+      fixture.cluster.getServers().forEach(server -> server.getProcess().resume());
+      fixture.simulator.runForMs(10);
+    }
+    fixture.simulator.runForMs(500);
   }
 
   private static void sendWideRequest(DeadlockFixture fixture, ScriptedTransaction transaction) {
