@@ -21,3 +21,19 @@ a second transfer from a locked account to another payee ends the wait too.
 including its five messages outside the queue.
 
 **Tests.** `AbortReasonTest`; checks/bugs/resp/abort-without-lock-wait.py and ordered-command-waits-unbounded.py.
+
+## A forwarded wait lasted 830 ms
+
+**Found by** a model, in the simulator with 50 ms links.
+
+**Cause.** The abort needs the shard's report. Behind a holder that was under 200 ms old, that came only with the next owner check, after up to 350 ms.
+The token's owner added up to 50 ms. A forwarded commit also needs six messages and a log entry, which take 400 ms.
+
+**Fix.** A shard reports every call that is still queued after 100 ms, within the existing limit of 160 messages a second. The owner checks every 25 ms.
+An earlier report was rejected on paper: it would be evidence against commands that waited briefly, and are slow only because of the links.
+
+**Test.** `AbortReasonTest.forwardedWaitForANewHolderOnSlowLinksEndsWithin600MsOfItsStart`. The 600 ms count from the start of the wait in the queue.
+
+**`TXN.EXEC` cannot reply with a plain `ABORTED`.** That code means that the request has not committed and will not. A server cannot tell a first copy from a resend
+whose original is still in the network, and it may store no refusal, because the client must be able to retry under the same key. So its wait ends at the same time, with
+`OUTCOME_UNKNOWN ... this one failed with ABORTED`.

@@ -10,3 +10,28 @@ release. The deadlock detector sees the queued requests as intents.
 **Cost.** One round trip to the shards for each 256 reads.
 
 **Test.** `PendingCallsTest.manyPendingReadsRunAFewAtATimeAndAllGetAReply`.
+
+## The intents of the queued reads
+
+The script then failed once in a full run of all scripts, with a `SET` of 2.1 s. On two CPUs it failed in 8 of 10 runs.
+
+**Cause.** In a profile of the three servers, about two thirds of the loops' time went to the 90,000 intents. Each was a waiter, which its shard
+visited every 200 ms, and listing them allocated several streams for each read. The client then gave up on the silent coordinator, and each
+abandoned attempt added as many.
+
+**Fix.** Locks with the same holders give a wait the same edges, so a shard keeps an intent only for the first. A lock has the sum of its holders' hashes,
+which makes that a constant-time test. An intent that exists stays while it conflicts, so its edges keep their names. The change only omits waiters, so it
+cannot cause a false `DEADLOCK`. If an omitted lock gets another holder, the next renewal adds it, as for a lock that was free.
+
+| The longest `SET`, in alternating runs on two CPUs of a busy machine | s |
+|---|---|
+| Before | 0.66, 1.59, 2.08, 2.15, 2.29, 2.35, 2.39, 2.79, 2.81, 3.23 |
+| After | 0.35, 0.39, 0.39, 0.41, 0.41, 0.42, 0.47, 0.48, 0.49, 1.29 |
+
+The slow run was not profiled. In two others, the longest delay followed the holder's own 90,000 locks, before the first announcement.
+
+**The same mistake elsewhere.** A blocked commit of 90,000 writes is queued for every key. The contention report and the search for convoys visited all of them in each tick of
+25 ms, which saturated the loops for the whole wait. Both now wait a millisecond for each 100 contended locks, so nothing changes below 2,500.
+That cut the loops' samples from 1,726 to 650. Queueing such a commit still stops a cold server once: for 0.75 s with the whole cluster on four CPUs, and 3 s on two.
+
+**Tests.** `LargeWaitTest`; checks/bugs/client/pending-reads-block-loops.py.

@@ -35,13 +35,19 @@ Each cell is one run, on a busy machine. The wrong guess was that shortcuts satu
 local visits of 130,000 queued locks, which no choice of reports avoids. A limit of 4,096 exceeded the shortcuts that
 `OverlappingRequestsTest` allows.
 
-**Cost.** A saturated loop, or one that has just paused, also refuses the excess of a dense backlog without any cycle.
+A third model tester paused a leader for 350 ms. That made one period late, so the youngest of 200 waiting reports were refused on an idle
+cluster. Each late period now adds one to a count, and each other period subtracts one. The loop is saturated at three.
 
-**Tests.** `PairLimitTest`; checks/bugs/deadlock/many-pairs-storm.py.
+A transaction that had only intents on the loop was counted, but had no call to refuse. The shard now sends the refusal for its intents, and
+the coordinator aborts it unless it has retracted them. Earlier coordinators ignore that message.
+
+**Cost.** A saturated loop also refuses the excess of a dense backlog without any cycle.
+
+**Tests.** `PairLimitTest`; checks/bugs/deadlock/many-pairs-storm.py and dense-waits-after-pause.py.
 
 **Other saturation.** A victim needs a report from each shard of its cycle, a check there, and then its release. So a cycle through a loop
 whose turns take 700 ms outlasts 2 s under any protocol without false aborts, unless every wait is aborted by a timeout below that.
-Nothing was done for loops that are only slow, or for dense intents, which have no call to refuse.
+Nothing was done for loops that are only slow.
 
 ## Cycles through a queue's order
 

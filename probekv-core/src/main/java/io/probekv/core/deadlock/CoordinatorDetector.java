@@ -79,6 +79,11 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
     IntentAnnouncer.retractIntents(txn);
   }
 
+  /** Returns whether {@code waitId} names intents of {@code txn} that are not retracted. */
+  public boolean hasAnnouncedIntents(TrackedTransaction txn, int waitId) {
+    return IntentAnnouncer.hasIntents(txn, waitId);
+  }
+
   /** Records a shard's report that the call {@code waitId} is in a lock queue. */
   public void onWaitQueued(TrackedTransaction txn, int waitId) {
     PendingWait wait = txn.findPendingWait(waitId);

@@ -96,6 +96,10 @@ final class IntentAnnouncer {
         });
   }
 
+  static boolean hasIntents(TrackedTransaction txn, int waitId) {
+    return txn.intentState != null && txn.intentState.waitIdsByShard.containsValue(waitId);
+  }
+
   /** Invalidates the edges of the announced intents of {@code txn}. They expire at their shards. */
   static void retractIntents(TrackedTransaction txn) {
     if (txn.intentState != null) {

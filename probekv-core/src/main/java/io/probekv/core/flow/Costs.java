@@ -70,7 +70,11 @@ public final class Costs {
   }
 
   public static long estimateIntents(List<LockIntent> intents) {
-    return estimateKeys(intents.stream().map(LockIntent::key).toList());
+    long byteCount = intents.size() * KEY_OVERHEAD_BYTES;
+    for (int i = 0; i < intents.size(); i++) {
+      byteCount += intents.get(i).key().getBytes().length;
+    }
+    return byteCount;
   }
 
   public static long estimateMessage(PeerMessage message) {

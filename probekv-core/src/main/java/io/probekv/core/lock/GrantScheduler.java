@@ -23,6 +23,9 @@ final class GrantScheduler {
   /** Keeps the inheritance in one queue linear in its length. */
   private static final int MAX_CHECKED_WAITER_COUNT = 32;
 
+  /** A visit of all contended locks is repeated a millisecond later for each this many. */
+  private static final int LOCKS_PER_VISIT_DELAY_MS = 100;
+
   final Map<Key, Lock> locks = new HashMap<>();
   final Set<Lock> contendedLocks = new LinkedHashSet<>();
   final Map<TxnId, LockOwner> waitingOwners = new HashMap<>();
@@ -32,6 +35,7 @@ final class GrantScheduler {
   private final LockTable.Listener<LockOwner> listener;
   private final GrantPolicy policy;
   private final ArrayDeque<EndedWait> endedWaits = new ArrayDeque<>();
+  private long lastConvoyCheckMs;
 
   GrantScheduler(Loop loop, LockTable.Listener<LockOwner> listener) {
     this.loop = loop;
@@ -63,7 +67,15 @@ final class GrantScheduler {
     }
   }
 
+  long getMinVisitIntervalMs() {
+    return contendedLocks.size() / LOCKS_PER_VISIT_DELAY_MS;
+  }
+
   void tick() {
+    if (loop.getMonotonicMs() - lastConvoyCheckMs < getMinVisitIntervalMs()) {
+      return;
+    }
+    lastConvoyCheckMs = loop.getMonotonicMs();
     for (Lock lock :
         contendedLocks.stream()
             .filter(next -> next.requireQueue().hasNonExclusiveWaiters() && policy.isConvoy(next))

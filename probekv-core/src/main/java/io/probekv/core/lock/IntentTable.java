@@ -4,6 +4,8 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.LockIntent;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * The {@link LockIntent}s that conflict with the holders of one {@link LockTable}. Each is a {@link
  * Waiter} that only the deadlock detector sees: it is in no queue, is never granted, and delays no
  * request. Its owner is not the object that owns its transaction's holds.
+ *
+ * <p>The detector visits every intent in each period. So of a wait's locks that have the same
+ * holders, and therefore the same edges, only the first gets one.
  */
 public final class IntentTable {
   private record WaitKey(TxnId txnId, int waitId) {}
@@ -44,6 +49,7 @@ public final class IntentTable {
     Entry entry = new Entry(new LinkedHashMap<>(), loop.getMonotonicMs() + announcement.ttlMs());
     Entry previous = entries.put(waitKey, entry);
     LockOwner owner = new LockOwner(announcement.txnId(), announcement.age(), announcement.label());
+    LongSet holderHashes = new LongOpenHashSet();
     for (LockIntent intent : announcement.intents()) {
       Lock lock = scheduler.locks.get(intent.key());
       if (lock == null || entry.waitersByLock().containsKey(lock)) {
@@ -55,6 +61,9 @@ public final class IntentTable {
       if (!lock.isCompatible(mode, ownHold)) {
         // A renewed intent keeps its serial, which names its edges.
         Waiter waiter = previous == null ? null : previous.waitersByLock().get(lock);
+        if (!holderHashes.add(lock.getHolderHash()) && waiter == null) {
+          continue;
+        }
         if (waiter == null || waiter.mode != mode || waiter.isUpgrade() != isUpgrade) {
           waiter = addWaiter(owner, lock, announcement.waitId(), mode, isUpgrade);
         }
@@ -71,11 +80,13 @@ public final class IntentTable {
     return !entry.waitersByLock().isEmpty();
   }
 
-  public void removeIntents(TxnId txnId, int waitId) {
+  /** Returns whether the wait had announced intents. */
+  public boolean removeIntents(TxnId txnId, int waitId) {
     Entry entry = entries.remove(new WaitKey(txnId, waitId));
     if (entry != null) {
       removeWaiters(entry);
     }
+    return entry != null;
   }
 
   /** Returns the intents of one wait that still conflict with a hold. */

@@ -2,6 +2,7 @@ package io.probekv.core.lock;
 
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -31,6 +32,10 @@ public final class Lock {
   private int holdCount;
   private int sharedCount;
   private int addCount;
+
+  /** The sum of its holders' hashes. Locks with the same holders have the same sum. */
+  private long holderHash;
+
   private @Nullable Escrow escrow;
   @Nullable WaitQueue queue;
 
@@ -217,6 +222,7 @@ public final class Lock {
     }
     lastHold = hold;
     holdCount++;
+    holderHash += hashOwner(owner);
     if (mode == LockMode.SHARED) {
       sharedCount++;
     } else if (mode == LockMode.ADD) {
@@ -245,7 +251,16 @@ public final class Lock {
       hold.next.previous = hold.previous;
     }
     holdCount--;
+    holderHash -= hashOwner(hold.owner);
     subtractMode(hold);
+  }
+
+  long getHolderHash() {
+    return holderHash;
+  }
+
+  private static long hashOwner(LockOwner owner) {
+    return HashCommon.murmurHash3(owner.getTxnId().incarnation() + owner.getTxnId().sequence());
   }
 
   private void subtractMode(Hold hold) {

@@ -208,6 +208,14 @@ public final class LockTable<O extends LockOwner> {
     return Collections.unmodifiableCollection(scheduler.locks.values());
   }
 
+  /**
+   * Returns how often a tick may visit all of {@link #getContendedLocks}. One blocked commit can
+   * have 100,000, and a visit in every tick would saturate the loop.
+   */
+  public long getMinVisitIntervalMs() {
+    return scheduler.getMinVisitIntervalMs();
+  }
+
   /** Returns a view of the locks that have waiters. */
   public Collection<Lock> getContendedLocks() {
     return Collections.unmodifiableCollection(scheduler.contendedLocks);

@@ -4,6 +4,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.wire.Fixed;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -17,7 +18,12 @@ public record LockIntent(Key key, LockMode mode, long delta, long floor) {
   }
 
   public static List<LockIntent> createForKeys(List<Key> keys, LockMode mode) {
-    return keys.stream().map(key -> new LockIntent(key, mode)).toList();
+    // No stream: a transaction can have 100,000 reads, and each calls this at every renewal.
+    List<LockIntent> intents = new ArrayList<>(keys.size());
+    for (int i = 0; i < keys.size(); i++) {
+      intents.add(new LockIntent(keys.get(i), mode));
+    }
+    return intents;
   }
 
   /**

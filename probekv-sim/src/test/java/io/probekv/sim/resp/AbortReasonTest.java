@@ -3,12 +3,14 @@ package io.probekv.sim.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.txn.Coordinator;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.sim.NetworkConditions;
 import io.probekv.sim.resp.SimRespCluster.Client;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,6 +86,36 @@ class AbortReasonTest {
     assertThat(resp.simulator.getNowMs() - startMs)
         .isLessThan(command.contains("%2$s") ? 850 : 600);
     assertThat(reply.join()).contains("ABORTED");
+  }
+
+  /** The command's server, the token's owner and the key's leader are all different. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TXN.COMMIT %s SET %s 1",
+        "TXN.COMMIT %s ADD %s 1 ADD fee 1",
+        "TXN.GETFORUPDATE %s %s"
+      })
+  void forwardedWaitForANewHolderOnSlowLinksEndsWithin600MsOfItsStart(String command) {
+    delayLinks();
+    int shardId =
+        IntStream.rangeClosed(1, 4)
+            .filter(id -> resp.cluster.getLeaderId(id) == 3)
+            .findFirst()
+            .orElseThrow();
+    Client holder = resp.connect(3, 0);
+    // Each repetition starts at another phase of the servers' timers.
+    for (int i = 0; i < 20; i++) {
+      Key key = resp.cluster.findKey(shardId, "account" + i + ":");
+      String token = other.beginTransaction("");
+      CompletableFuture<String> reply =
+          shared.sendPipeline(command.formatted(token, key), "PING").get(0);
+      resp.simulator.runForMs(90);
+      holder.beginTransaction("GETFORUPDATE " + key);
+      resp.simulator.runForMs(10 + 600);
+      assertThat(reply.getNow("")).startsWith("-ABORTED");
+      resp.simulator.runForMs(13);
+    }
   }
 
   @ParameterizedTest

@@ -14,6 +14,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import java.util.ArrayDeque;
@@ -127,12 +128,12 @@ public final class CallLocker {
   void refuseWait(TxnId txnId, int waitId) {
     ShardTransaction transaction = registry.findTransaction(txnId);
     ShardTransaction.Wait wait = transaction == null ? null : transaction.findWait(waitId);
+    String reason = "has too many older requests that each wait for many transactions";
     if (wait != null) {
-      failCall(
-          wait.transaction,
-          wait.call,
-          ErrorCode.OVERLOADED,
-          "has too many older requests that each wait for many transactions");
+      failCall(wait.transaction, wait.call, ErrorCode.OVERLOADED, reason);
+    } else if (table.getIntents().removeIntents(txnId, waitId)) {
+      context.environment.sendResponse(
+          new CoordinatorMessage.Rejected(txnId, waitId, ErrorCode.OVERLOADED, reason));
     }
   }
 
@@ -267,6 +268,10 @@ public final class CallLocker {
     }
   }
 
+  void reportLongWaits(long nowMs) {
+    waitReporter.reportLongWaits(nowMs);
+  }
+
   void close() {
     endedWaits.clear();
   }
@@ -363,7 +368,7 @@ public final class CallLocker {
     if (call instanceof ShardMessage.Prepare prepare && prepare.maxAddWaitMs() > 0) {
       waits.scheduleWithdrawal(wait, prepare.maxAddWaitMs());
     } else {
-      waitReporter.reportIfStalled(transaction);
+      waitReporter.reportIfStalled(wait);
       detector.onRequestQueued(transaction, call.waitId(), call.options().probes());
     }
   }
@@ -395,7 +400,7 @@ public final class CallLocker {
     }
     List<Key> refusedKeys =
         prepare.writes().stream()
-            .filter(write -> write instanceof Write.Add)
+            .filter(write -> write.asAdd() != null)
             .map(Write::key)
             .filter(
                 key ->

@@ -175,6 +175,7 @@ public final class LockService
     admission.tick();
     directWaits.cancelWaits(nowMs);
     callLocker.expireWaits(nowMs);
+    callLocker.reportLongWaits(nowMs);
   }
 
   public void close() {

@@ -4,22 +4,27 @@ import io.probekv.core.lock.Lock;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Reports a call that queues behind a slow holder at once, instead of in the next round of owner
- * checks. A shared RESP connection needs that evidence to end a repeated wait early.
+ * Reports a queued call before the next round of owner checks: at once behind a slow holder, and
+ * otherwise after {@link #MIN_WAIT_MS}. A shared RESP connection needs that evidence to end a wait.
  */
 final class StalledWaitReporter {
   private static final long MIN_HOLDER_AGE_MS = 200;
+  private static final long MIN_WAIT_MS = 100;
   private static final long PERIOD_MS = 100;
   private static final long BATCH_DELAY_MS = 5;
   private static final int MAX_REPORTS_PER_PERIOD = 16;
 
+  private record QueuedCall(ShardTransaction.Wait callWait, long dueMs) {}
+
   private final LeaderContext context;
+  private final ArrayDeque<QueuedCall> unreportedCalls = new ArrayDeque<>();
   private final Map<Long, List<ShardTransaction>> batchesByIncarnation = new HashMap<>();
   private long periodEndMs;
   private int reportCount;
@@ -28,16 +33,33 @@ final class StalledWaitReporter {
     this.context = context;
   }
 
-  /** Takes a {@code transaction} whose call has just been queued. */
-  void reportIfStalled(ShardTransaction transaction) {
+  /** Takes a {@code wait} whose call has just been queued. */
+  void reportIfStalled(ShardTransaction.Wait wait) {
+    long nowMs = context.loop.getMonotonicMs();
+    if (wait.transaction.listWaiters().stream()
+        .anyMatch(waiter -> hasSlowHolder(waiter.getLock(), nowMs))) {
+      addReport(wait.transaction);
+    } else {
+      unreportedCalls.add(new QueuedCall(wait, nowMs + MIN_WAIT_MS));
+    }
+  }
+
+  void reportLongWaits(long nowMs) {
+    while (!unreportedCalls.isEmpty() && unreportedCalls.element().dueMs() <= nowMs) {
+      ShardTransaction.Wait wait = unreportedCalls.remove().callWait();
+      if (wait.transaction.waits.contains(wait)) {
+        addReport(wait.transaction);
+      }
+    }
+  }
+
+  private void addReport(ShardTransaction transaction) {
     long nowMs = context.loop.getMonotonicMs();
     if (nowMs >= periodEndMs) {
       periodEndMs = nowMs + PERIOD_MS;
       reportCount = 0;
     }
-    if (context.loop.getRepairBudget().isExhausted(context.loop.getMonotonicMicros())
-        || transaction.listWaiters().stream()
-            .noneMatch(waiter -> hasSlowHolder(waiter.getLock(), nowMs))) {
+    if (context.loop.getRepairBudget().isExhausted(context.loop.getMonotonicMicros())) {
       return;
     }
     long incarnation = transaction.getTxnId().incarnation();

@@ -51,7 +51,12 @@ public final class ContentionSampler {
 
   public void sampleLocks(List<LockService> lockServices) {
     long nowMs = loop.getMonotonicMs();
-    long intervalMs = Math.min(nowMs - lastSampleMs, MAX_INTERVAL_MS);
+    long minIntervalMs =
+        lockServices.stream().mapToLong(locks -> locks.getTable().getMinVisitIntervalMs()).sum();
+    if (nowMs - lastSampleMs < minIntervalMs) {
+      return;
+    }
+    long intervalMs = Math.min(nowMs - lastSampleMs, minIntervalMs + MAX_INTERVAL_MS);
     lastSampleMs = nowMs;
     history.advanceTime(nowMs);
     for (LockService locks : lockServices) {

@@ -59,6 +59,10 @@ public final class ResponseHandler {
     }
     ShardCall call = findCall(transaction, response.waitId());
     if (call == null) {
+      if (response instanceof CoordinatorMessage.Rejected rejected
+          && context.detector().hasAnnouncedIntents(transaction, rejected.waitId())) {
+        transaction.abort(rejected.code(), "server " + senderId + " " + rejected.message());
+      }
       return;
     }
     if (response instanceof CoordinatorMessage.Redirect redirect) {

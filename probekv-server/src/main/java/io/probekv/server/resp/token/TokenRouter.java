@@ -36,7 +36,7 @@ public final class TokenRouter {
   private static final int RESEND_TICKS = 2;
 
   /** How often an owner checks whether a forwarded request has entered or left a lock queue. */
-  private static final long LOCK_WAIT_CHECK_MS = 50;
+  private static final long LOCK_WAIT_CHECK_MS = 25;
 
   /** Under 2 s, the shortest default timeout of stock clients. */
   private static final int TIMEOUT_TICKS = 7;

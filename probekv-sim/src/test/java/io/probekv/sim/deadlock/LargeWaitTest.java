@@ -1,0 +1,66 @@
+package io.probekv.sim.deadlock;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
+import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.cluster.SimTransaction;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One transaction that waits for very many keys does not occupy their leader's loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // ScriptedTransaction records every reply.
+final class LargeWaitTest {
+  private final DeadlockFixture fixture = DeadlockFixture.createWithFixedLeaders(1, 1, 3, 1);
+  private final SimServer leader = fixture.cluster.getLeader(1);
+  private final Key[] keys =
+      IntStream.range(0, 20_000).mapToObj(index -> Key.of("account:" + index)).toArray(Key[]::new);
+
+  /** The first 256 reads are queued. Of the others, one for each holder is an intent. */
+  @Test
+  void detectorVisitsFewLocksOfPendingReadsAndFindsACycleThroughTheLast() {
+    fixture.beginHolder(keys);
+    ScriptedTransaction refund = fixture.beginHolder(Key.of("merchant"));
+    ScriptedTransaction reader = fixture.beginHolder(Key.of("customer"));
+    Arrays.stream(keys).forEach(reader::lockShared);
+    reader.lockShared(Key.of("merchant"));
+    fixture.simulator.runForMs(1000);
+
+    assertThat(leader.getShard(1).getLockTable().listAwaitedLocks().size()).isEqualTo(256 + 2);
+
+    refund.lockExclusive(Key.of("customer"));
+    fixture.simulator.runUntil("the victim's abort", 1000, reader::hasEnded);
+    assertThat(reader.getErrorCode()).isEqualTo(ErrorCode.DEADLOCK);
+  }
+
+  @Test
+  void locksOfABlockedCommitAreSampledLessOftenAndCountTheirWholeWait() {
+    fixture.beginHolder(keys);
+    fixture
+        .beginTransaction()
+        .commitWrites(
+            Arrays.stream(keys)
+                .map(key -> SimTransaction.createPut(key, "1"))
+                .toArray(Write[]::new));
+    fixture.simulator.runForMs(1000);
+
+    long startWaitMs = getReportedWaitMs();
+    Set<Long> samples = new HashSet<>();
+    for (int elapsedMs = 0; elapsedMs < 2000; elapsedMs += 25) {
+      fixture.simulator.runForMs(25);
+      samples.add(getReportedWaitMs());
+    }
+
+    assertThat(samples.size()).isBetween(9, 11);
+    assertThat(getReportedWaitMs() - startWaitMs).isBetween(1800L, 2200L);
+  }
+
+  private long getReportedWaitMs() {
+    return leader.getNode(0).getShardHost().listContention().get(0).waitMs();
+  }
+}
