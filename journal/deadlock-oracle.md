@@ -242,3 +242,9 @@ age inheritance had not reordered the queue. Why not was not traced. Both seeds 
 On `25f1d0c`, 0 of 1,000 new default seeds fail, 1 of 1,000 with `--wide` (41891), and 1 of 200 with `--large` (42176). That one is unfinished, with 500 clients
 on 12 keys and 50 ms links. [Grant order](grant-order.md#donors) has the later traces of both kinds.
 `--large --wide` 7055 had not finished after four minutes of real time, and was stopped. It passes on [later code](grant-order.md#inheritance-without-a-threshold).
+
+## A false edge of the request graph
+
+In one `--idle-holders` seed, a withdrawn commit waited 3 s for an idle holder. A leader change had taken its exclusive lock on another key, whose new holder
+indirectly waited for it. The graph counted that write as a request, and reported a cycle. The commit never waits for that key: its next prepare is refused for the
+lost lock. The graph now omits a key that the attempt was granted exclusively.

@@ -77,6 +77,10 @@ final class RequestCycleChecker implements ClientPool.RequestListener {
   public void onRequestChanged(String label, Map<Key, LockMode> request) {
     Attempt attempt = openAttemptsByLabel.computeIfAbsent(label, Attempt::new);
     attempt.request = new LinkedHashMap<>(request);
+    // A commit does not wait for a key that it has locked. If it has lost that lock, it fails.
+    attempt.grants.stream()
+        .filter(grant -> grant.mode() == LockMode.EXCLUSIVE)
+        .forEach(grant -> attempt.request.remove(grant.key()));
     attempt.requestedAtMs = simulator.getNowMs();
     requestedKeysByLabel.computeIfAbsent(label, unused -> new HashSet<>()).addAll(request.keySet());
   }
