@@ -7,9 +7,11 @@ through `TXN.EXEC` and `TXN.BEGIN IDEMPOTENCY`, also in a healthy cluster.
 while the request's [deadline](record-deadline.md) had not. The expiry's timestamp also raised the coordinator's hybrid clock, from which the
 next request of that turn counted its whole window.
 
-**Fix.** A window starts at a time that is no later than the turn's start. Its end is compared with an uncached time, after the record has been read.
+A pause of 250 ms also gave a write that arrived during it an earlier timestamp than a write that had been acknowledged 200 ms before.
+
+**Fix.** Timestamps come from the uncached time. A window starts no later than the turn's start, and its end is checked after the record has been read.
 That applies to a shard's prepare, to the coordinator's stored decline and to a token's first read.
 
-**Cost.** Up to three clock readings for each request whose record expires.
+**Cost.** One clock reading for each timestamp.
 
-**Tests.** `PausedPaymentTest`, and in `checks/bugs/outcomes`, `pause-within-turn-*.py` and `paused-coordinator-renews-window.py`.
+**Tests.** `PausedPaymentTest`, and in `checks/bugs/outcomes`, `pause-within-turn-*.py` and `short-pause-reorders-commits.py`.

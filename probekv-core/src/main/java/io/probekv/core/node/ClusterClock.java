@@ -80,7 +80,8 @@ final class ClusterClock {
   }
 
   HybridClock createHybridClock() {
-    HybridClock clock = new HybridClock(() -> loop.getMonotonicMicros() + offsetMicros);
+    // Not the turn's cached time: the turn can read requests that arrived after a pause inside it.
+    HybridClock clock = new HybridClock(() -> loop.readMonotonicMicros() + offsetMicros);
     hybridClocks.add(clock);
     return clock;
   }
@@ -150,7 +151,7 @@ final class ClusterClock {
 
   /** The loop's wall clock is cached for a turn, and a server's first turns are long. */
   private long readWallClockMicros() {
-    return loop.getWallClockMicros() + loop.readMonotonicMicros() - loop.getMonotonicMicros();
+    return loop.getWallClockMicros() + loop.measureTurnMicros();
   }
 
   private void tick() {

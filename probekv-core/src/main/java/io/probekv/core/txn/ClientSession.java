@@ -193,22 +193,16 @@ public final class ClientSession extends Session {
   private @Nullable WallClockSample sampleWallClock() {
     // Until the cluster's time is known, the physical time is negative.
     long timestamp = context.clock().getPhysicalMicros();
-    return timestamp < 0
-        ? null
-        : new WallClockSample(timestamp, context.loop().getWallClockMicros() - timestamp);
+    long wallClockMicros = context.loop().getWallClockMicros() + context.loop().measureTurnMicros();
+    return timestamp < 0 ? null : new WallClockSample(timestamp, wallClockMicros - timestamp);
   }
 
-  /**
-   * Returns a lower bound of the cluster's time at the start of this turn, like the loop's cached
-   * times. After a pause, the hybrid clock can have observed a much later timestamp.
-   */
+  /** Returns a lower bound of the cluster's time. */
   long readClusterTime() {
     HybridClock clock = context.clock();
-    long observedMicros = clock.getLatestTimestamp() - HybridClock.MAX_LEAD_MICROS;
-    if (observedMicros > clock.getPhysicalMicros()) {
-      observedMicros -= context.loop().measureTurnMicros();
-    }
     return Math.max(
-        TxnReply.Pong.UNSET_TIMESTAMP, Math.max(clock.getPhysicalMicros(), observedMicros));
+        TxnReply.Pong.UNSET_TIMESTAMP,
+        Math.max(
+            clock.getPhysicalMicros(), clock.getLatestTimestamp() - HybridClock.MAX_LEAD_MICROS));
   }
 }

@@ -59,11 +59,13 @@ final class Execution {
     this.operationDigest = operationDigest;
     recordAbsent = new Condition.Absent(request.idempotencyKey());
     startMs = loop.getMonotonicMs();
+    // The window and unreadMs count from the time that the loop has cached for this turn.
+    long turnTimestamp = session.readClusterTime() - loop.measureTurnMicros();
     CommitWindow window =
         ImplicitWindows.isWindowMissing(request)
-            ? ImplicitWindows.createWindow(request, session.readClusterTime(), unreadMs)
+            ? ImplicitWindows.createWindow(request, turnTimestamp, unreadMs)
             : request.window();
-    deadlineTimestamp = window == null ? 0 : computeDeadline(window, session.readClusterTime());
+    deadlineTimestamp = window == null ? 0 : computeDeadline(window, turnTimestamp);
     minRecordTtlMs = window == null ? 0 : window.minRecordTtlMs();
   }
 
@@ -86,7 +88,7 @@ final class Execution {
   private long getRemainingMs() {
     return deadlineTimestamp == 0
         ? Long.MAX_VALUE
-        : (deadlineTimestamp - session.readClusterTime() - loop.measureTurnMicros()) / 1000;
+        : (deadlineTimestamp - session.readClusterTime()) / 1000;
   }
 
   private Reply.Failure createDeadlineFailure() {

@@ -2,8 +2,10 @@ package io.probekv.sim.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.SimProcess;
 import io.probekv.sim.resp.SimRespCluster.Client;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -55,17 +57,33 @@ class PausedPaymentTest {
   @Test
   void timestampFromAfterAPauseDoesNotRenewTheWindow() {
     client.runCommand("SET " + balanceKey + " 1 EX 3");
-    int remoteShardId =
-        IntStream.rangeClosed(1, 4)
-            .filter(shardId -> resp.cluster.getLeaderId(shardId) != leaderId)
-            .findFirst()
-            .orElseThrow();
-    String remoteKey = resp.cluster.findKey(remoteShardId, "id").toString();
+    String remoteKey = findRemoteKey();
     pauseInsideTurns();
     client.runCommand("TXN.COMMIT " + client.beginTransaction("GET " + balanceKey));
 
     assertThat(client.runCommand("TXN.EXEC " + remoteKey + " EX 5 ADD {" + remoteKey + "}a 1"))
         .startsWith(UNKNOWN);
+  }
+
+  @Test
+  void commitThatIsReadAfterAPauseInsideItsTurnHasACurrentTimestamp() {
+    List<Long> timestamps = new ArrayList<>();
+    resp.cluster
+        .getNetwork()
+        .addFilter(
+            envelope -> {
+              if (envelope.message() instanceof ShardMessage.Prepare prepare) {
+                timestamps.add(prepare.startTimestamp());
+              }
+              return true;
+            });
+    other.runCommand("SET " + balanceKey + " 1");
+    process.getLoops().forEach(loop -> loop.setTurnPauseMs(250));
+
+    client.runCommand("SET " + findRemoteKey() + " 1");
+
+    assertThat(timestamps).hasSize(2);
+    assertThat(timestamps.get(1) - timestamps.get(0)).isGreaterThanOrEqualTo(250_000);
   }
 
   @Test
@@ -95,6 +113,15 @@ class PausedPaymentTest {
     }
 
     assertThat(client.runCommand("TXN.EXEC id EX 10 ADD a 1")).isEqualTo("+OK");
+  }
+
+  private String findRemoteKey() {
+    int remoteShardId =
+        IntStream.rangeClosed(1, 4)
+            .filter(shardId -> resp.cluster.getLeaderId(shardId) != leaderId)
+            .findFirst()
+            .orElseThrow();
+    return resp.cluster.findKey(remoteShardId, "id").toString();
   }
 
   private void pauseInsideTurns() {

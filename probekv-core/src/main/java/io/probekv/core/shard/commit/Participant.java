@@ -176,8 +176,7 @@ public final class Participant implements CallLocker.Listener {
   /** Call it after the conditions are checked: a pause before that can expire the record. */
   private boolean isPastDeadline(ShardMessage.Prepare request) {
     return request.deadlineTimestamp() > 0
-        && context.clock.nextTimestamp() + context.loop.measureTurnMicros()
-            > request.deadlineTimestamp();
+        && context.clock.nextTimestamp() > request.deadlineTimestamp();
   }
 
   @Override

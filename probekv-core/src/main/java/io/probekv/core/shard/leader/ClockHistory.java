@@ -21,7 +21,7 @@ public final class ClockHistory {
   }
 
   public void recordSample() {
-    if (sampleInterval.tryStart(loop.getMonotonicMs())) {
+    if (sampleInterval.tryStart(loop.readMonotonicMicros() / 1000)) {
       System.arraycopy(samples, 0, samples, 1, MAX_AGE_SECONDS);
       samples[0] = clock.nextTimestamp();
     }

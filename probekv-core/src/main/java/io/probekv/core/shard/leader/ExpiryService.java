@@ -273,7 +273,7 @@ public final class ExpiryService {
         !dueValues.isEmpty()
             && dueValues.equals(cutoff.lockedValues())
             && environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND;
-    cutoff = new ExpiryCutoff(environment.readCurrentTimestamp(), shardTime, dueValues);
+    cutoff = new ExpiryCutoff(environment.clock.nextTimestamp(), shardTime, dueValues);
     cutoffProposedMs = environment.loop.getMonotonicMs();
     unappliedCutoffs.add(cutoff);
     log.appendCommand(

@@ -54,7 +54,7 @@ public final class LeaderContext {
     return state.getFeed().followsGap(environment.clock.getLatestTimestamp())
             && state.mayHaveTtls()
             && environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND
-        ? new ShardCommand.ClockReading(environment.readCurrentTimestamp(), state.readShardTime())
+        ? new ShardCommand.ClockReading(environment.clock.nextTimestamp(), state.readShardTime())
         : null;
   }
 

@@ -72,17 +72,6 @@ public final class ShardEnvironment {
     this.pendingReads = new PendingReads(loop.getMemory(), loop.getLoopCount());
   }
 
-  /** Returns how far {@link #clock}, which is cached for a turn, is behind after a pause. */
-  private long measureTurnMicros() {
-    return loop.readMonotonicMicros() - loop.getMonotonicMicros();
-  }
-
-  /** Returns a new timestamp that can be compared with a current reading of the shard time. */
-  long readCurrentTimestamp() {
-    clock.observeTimestamp(clock.getPhysicalMicros() + measureTurnMicros() - 1);
-    return clock.nextTimestamp();
-  }
-
   static String describeOversizedRead(int maxBytes) {
     return "refused a read whose values exceed the limit of " + maxBytes + " bytes";
   }

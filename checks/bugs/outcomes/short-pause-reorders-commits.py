@@ -1,0 +1,59 @@
+"""A snapshot that sees a commit must see one that was acknowledged 200 ms before that commit began.
+
+In a healthy cluster, server 1 is paused for about 250 ms while it reads another connection's pipeline. That causes no election. During the pause,
+a snapshot begins and "debit" is written through server 2. 200 ms later, "credit" is sent to server 1. This is tried up to 20 times.
+--control delays the pause until server 1 is idle.
+"""
+from common import *
+
+PING_COUNT = 6000
+
+
+def compute_slot(key):
+    checksum = 0xFFFFFFFF
+    for byte in key.encode():
+        checksum ^= byte
+        for _ in range(8):
+            checksum = checksum >> 1 ^ 0x82F63B78 * (checksum & 1)
+    return (checksum ^ 0xFFFFFFFF) * 0x9E3779B97F4A7C15 % 2**64 >> 48
+
+
+def find_key(prefix, shards, leader_id):
+    shard = next(shard for shard in shards if shard["leader_id"] == leader_id)
+    return next(key for key in (f"{prefix}:{index}" for index in range(200)) if shard["first_slot"] <= compute_slot(key) < shard["end_slot"])
+
+
+def check_promise():
+    with Cluster("--shards", 3) as cluster:
+        shards = cluster.get_status()["shards"][1:]
+        pid, paused, other = cluster.servers[0]["pid"], Connection(cluster.ports[0]), Connection(cluster.ports[1])
+        busy = Connection(cluster.ports[0])
+        pings = encode_command(["PING"]) * PING_COUNT
+        for trial_index in range(20):
+            credit_key, debit_key = find_key(f"credit:{trial_index}", shards, 1), find_key(f"debit:{trial_index}", shards, 2)
+            paused.call_until_success("SET", credit_key, "old")
+            other.call_until_success("SET", debit_key, "old")
+            time.sleep(0.5)
+            os.kill(pid, signal.SIGSTOP)  # For 10 ms, so that both sockets are readable in one turn, as on a loaded server.
+            time.sleep(0.01)
+            busy.socket.sendall(pings)
+            paused.send_commands(["PING"])
+            os.kill(pid, signal.SIGCONT)
+            time.sleep(0.1 if IS_CONTROL else (0.0002, 0.0005, 0.001)[trial_index % 3])
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(0.02)
+            token = other.call("TXN.BEGIN", "READONLY", "GET", debit_key)[0]
+            assert other.call("SET", debit_key, "new") == "OK"
+            time.sleep(0.2)
+            paused.send_commands(["SET", credit_key, "new"])
+            os.kill(pid, signal.SIGCONT)
+            assert [paused.read_reply(), paused.read_reply()] == ["PONG", "OK"]
+            assert {busy.read_reply() for _ in range(PING_COUNT)} == {"PONG"}
+            values = other.call("TXN.GET", token, debit_key, credit_key)
+            other.call("TXN.ROLLBACK", token)
+            if values == ["old", "new"]:
+                return True, f"trial {trial_index + 1}: a snapshot has the credit, but not the debit that was acknowledged 200 ms before it began"
+        return False, f"the last snapshot has {values}"
+
+
+run_script(check_promise)
