@@ -22,3 +22,13 @@ Several fixes made the manual promise less. Each case was checked against two gu
 | A record's TTL needs no margin beyond the start of the caller's last copy. | That copy can arrive after the expiry, and then equals a new request. If servers added the margin, a record would expire later than the 125 ms that are promised. |
 | A `TXN.EXEC` is safe to resend, with any TTL and delay. | A copy that the network holds on an open connection for longer than the TTL [equals a new request](record-deadline.md). Without a TTL the promise holds. |
 | `restore --time` takes any ISO-8601 time. | A clock that was set back shows a time twice, with different states. Restoring either can be wrong, so it is refused. A numeric timestamp is always exact. |
+| `restore --time` converts every other ISO-8601 time exactly. | If two clocks disagree, either can be the right one, and the backup has the same bytes in both cases. A right clock is known only within a message delay. Within 100 ms of the cluster's time, that time is used, as in 1.0.0. |
+| A departed replica's keys are compacted away at once, also on a full disk. | A table file can have both its keys and another replica's. Those must be written elsewhere before the file is deleted, which takes space. The compaction is repeated until it succeeds. |
+
+## Not weaker
+
+| Statement | Why the manual says more |
+|---|---|
+| `backup --continuous` saves every acknowledged commit for up to 5 s after SIGTERM. | It still does. Exit code 1 now reports that those 5 s did not suffice. |
+| The feed delivers every commit whole, and its replay gives the store's state. | A TTL runs while its commit waits for a lock. A mirror that counted the client's TTL from the commit would keep a key that the store has expired. |
+| `restore --time` gives the state after every commit up to that time. | It does, with `--allow-partial` if that state is half of another restore, which `backup` has always refused. |

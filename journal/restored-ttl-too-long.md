@@ -20,7 +20,8 @@ A restore's safety margin was the whole documented second, so the age of a cutof
 
 ## Limits
 
-The first fix needs cluster version 2.
+The first fix needed cluster version 2, because 1.0.0 refuses its command. At version 1, an ignorable component of `RaiseCeiling` now carries the two clocks
+(`UnfinalizedRestoredTtlTest`). A leader that still runs 1.0.0 logs and marks the gap as before.
 
 ## Tests
 

@@ -13,4 +13,6 @@ by its message. Transfers per shard were rejected on paper, because one holder m
 erased the other's. It now keeps a deadline for each: checks/bugs/client/stopping-zone-refuses-begins.py.
 
 **Clients of 1.0.0** are still refused. Accepting their transactions until the handover was rejected on paper: one that is open at the exit
-would get `OUTCOME_UNKNOWN` instead of a retryable refusal. Omitting a stopping leader from replies and maps was not tried.
+would get `OUTCOME_UNKNOWN` instead of a retryable refusal. Their retrying calls move to another server at once, so only they would lose by it.
+Omitting a stopping leader from replies was rejected from their source: each map refresh that follows no failure restores the leader, so the refusals would be fewer but last as long.
+Not answering would make them avoid the server, but only after a stall of 1 s, and only on a connection without an open transaction.

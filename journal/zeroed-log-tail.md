@@ -15,4 +15,6 @@
 - **Not detected.** Damage to the log together with the deletion of the file, which looks like a directory of release 1.0.0.
 - **Open.** Release 1.0.0 does not clear the loss marker (`checks/bugs/storage/loss-marker-survives-rollback.py`). Later frames
   do not prove that it recorded the loss, because a reboot before the rollback hides the loss from it. So the marker still counts.
+  Marking every hard state in the run's first frame would tell 1.0.0 too, but misses a forked replica that has none yet. Ignoring the marker
+  would then risk a commit to avoid one needless `accept-loss`.
 - **Tests.** `ServerStorageTest.zeroedLastFrameIsALoss*` and `tornRecordOfTheLastSyncIsNoLoss`, `checks/bugs/storage/zeroed-log-tail.py`.

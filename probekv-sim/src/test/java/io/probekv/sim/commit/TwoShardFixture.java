@@ -57,7 +57,7 @@ public abstract class TwoShardFixture {
     this(settings, loopCount, ClusterVersions.getNewestSupported());
   }
 
-  TwoShardFixture(NodeSettings settings, int loopCount, int clusterVersion) {
+  protected TwoShardFixture(NodeSettings settings, int loopCount, int clusterVersion) {
     cluster =
         SimCluster.startCluster(
             1,

@@ -13,6 +13,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.client.SimClusterClients;
 import io.probekv.sim.commit.TwoShardFixture;
 import java.nio.charset.StandardCharsets;
@@ -31,7 +32,11 @@ abstract class FeedFixture extends TwoShardFixture {
   FeedBatch lastBatch;
 
   FeedFixture() {
-    super(NodeSettings.DEFAULT.withUnsynchronizedClocks(), 2);
+    this(ClusterVersions.getNewestSupported());
+  }
+
+  FeedFixture(int clusterVersion) {
+    super(NodeSettings.DEFAULT.withUnsynchronizedClocks(), 2, clusterVersion);
   }
 
   final FeedSummary setRetention(Duration retention) {

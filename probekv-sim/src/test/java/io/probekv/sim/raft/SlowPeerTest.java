@@ -7,6 +7,7 @@ import io.probekv.core.flow.MemoryBudget;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.Envelope;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -48,8 +49,11 @@ class SlowPeerTest {
     follower.startProcess();
   }
 
-  @Test
-  void snapshotCarriesAValueLargerThanAFrame() {
+  @ParameterizedTest
+  @ValueSource(ints = {ClusterVersions.FIRST, ClusterVersions.SECOND})
+  void snapshotCarriesAValueLargerThanAFrame(int clusterVersion) {
+    List.of(1, 2)
+        .forEach(id -> cluster.getServer(id).getHost().setClusterVersion(() -> clusterVersion));
     byte[] key = StoreKeys.encodeMetadataKey(1, "list/large");
     byte[] value = new byte[Limits.MAX_FRAME_BYTES + 1];
     new Random(1).nextBytes(value);

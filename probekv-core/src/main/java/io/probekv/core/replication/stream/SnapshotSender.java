@@ -8,6 +8,7 @@ import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.core.replication.state.StoredState;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreView;
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.WireWriter;
@@ -35,6 +36,13 @@ final class SnapshotSender {
   private static final long CHUNK_INTERVAL_MS = 4;
 
   private static final int WINDOW_CHUNKS = 8;
+
+  /**
+   * A larger read may not fit a frame with the messages before it. Release 1.0.0 refuses its parts,
+   * but could not receive it whole either.
+   */
+  private static final int MAX_UNDIVIDED_BYTES = Limits.MAX_FRAME_BYTES - (65 << 10);
+
   private static final int RESEND_MS = 400;
   private static final int STALL_TIMEOUT_MS = 10_000;
 
@@ -213,7 +221,8 @@ final class SnapshotSender {
     }
     boolean isContinued =
         unsentData.remaining() > 2 * chunkBytes
-            && context.getClusterVersion() >= ClusterVersions.SECOND;
+            && (context.getClusterVersion() >= ClusterVersions.SECOND
+                || unsentData.capacity() > MAX_UNDIVIDED_BYTES);
     byte[] data = new byte[isContinued ? chunkBytes : unsentData.remaining()];
     unsentData.get(data);
     RaftMessage.SnapshotChunk chunk =

@@ -51,11 +51,15 @@ public final class LeaderContext {
   /** Returns the command that starts an entry after a gap in the log's timestamps, or null. */
   private static @Nullable ShardCommand createClockReading(
       ShardEnvironment environment, ShardState state) {
-    return state.getFeed().followsGap(environment.clock.getLatestTimestamp())
-            && state.mayHaveTtls()
-            && environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND
-        ? new ShardCommand.ClockReading(environment.clock.nextTimestamp(), state.readShardTime())
-        : null;
+    if (!state.getFeed().followsGap(environment.clock.getLatestTimestamp())
+        || !state.mayHaveTtls()) {
+      return null;
+    }
+    var reading =
+        new ShardCommand.ClockReading(environment.clock.nextTimestamp(), state.readShardTime());
+    return environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND
+        ? reading
+        : new ShardCommand.RaiseCeiling(0, null, reading);
   }
 
   /** Returns the end of the slots that this leader serves, which a proposed split has lowered. */

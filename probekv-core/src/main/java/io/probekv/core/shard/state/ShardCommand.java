@@ -114,13 +114,23 @@ public sealed interface ShardCommand {
   @Tag(3)
   record RaiseMinStartTimestamp(@Fixed long timestamp) implements ShardCommand {}
 
-  /** Lets leaders serve snapshots up to {@code timestamp}. A later leader's clock starts there. */
+  /**
+   * Lets leaders serve snapshots up to {@code timestamp}. A later leader's clock starts there.
+   *
+   * @param clockReading that command at cluster version 1, where release 1.0.0 must skip it
+   */
   @Tag(4)
   record RaiseCeiling(
       @Fixed long timestamp,
       @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
-          @Nullable ServedSlots servedSlots)
+          @Nullable ServedSlots servedSlots,
+      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+          @Nullable ClockReading clockReading)
       implements ShardCommand {
+    public RaiseCeiling(long timestamp, @Nullable ServedSlots servedSlots) {
+      this(timestamp, servedSlots, null);
+    }
+
     public RaiseCeiling(long timestamp) {
       this(timestamp, null);
     }

@@ -17,6 +17,7 @@ import io.probekv.protocol.feed.FeedStatus;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -217,6 +218,7 @@ public final class ShardState {
       if (raise.servedSlots() != null) {
         servedSlots.add(raise.servedSlots());
       }
+      clockReading = Objects.requireNonNullElse(raise.clockReading(), clockReading);
     } else if (command instanceof ShardCommand.Expire expire) {
       observeLeaderClock(expire.cutoff().timestamp());
       data.getExpiryHistory()
