@@ -25,6 +25,6 @@ membership. So none exists yet, and the best log has every commit. Two ways rema
 A voter now stores, with its vote, the last term in which it voted for a candidate outside its committed voters. A recovering replica adopts the highest
 reported one, because its own disk may have forgotten such a vote.
 
-**Limit.** The group waits for a learner that has had a vote since the last entry, because it may lead. It also waits before `upgrade finalize`.
+**Limit.** The group waits for a learner that has had a vote since the last entry, because it may lead. Before `upgrade finalize`, a [promotion barrier](promotion-barrier.md) replaces conditions 3 and 4.
 
 **Tests.** `AbsentLearnerTest` has the power loss, with and without an election, and a case for each of the conditions 2 to 4 and for the old vote.

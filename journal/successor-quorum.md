@@ -17,18 +17,9 @@ which placement never asked for. Otherwise one lost disk would stop a group of t
 
 Seed -1315 of `MoveSimulation` showed that one old disk stopped the voters [1, 2]. Their empty learner 3 counted as a second lost disk, and two are a quorum of [1, 2, 3].
 
-**Fix.** A leader of two voters commits a learner's incarnation before it promotes it. Recovery does not count a learner of two voters whose replica has never
-finished a recovery, if an intact voter has its present claim with the number 1. It needs cluster version 2, because a leader of 1.0.0 does not wait.
-
-**Why no acknowledged commit can be lost.** Suppose that 3 was promoted. Then both voters had synced an incarnation of 3, with a number of at least 1, that had finished its recovery.
-The intact voter refuses the number 1 for any other continuity id. So the present claim is that incarnation, whose disk has kept everything, and would show the finished
-recovery. Hence there was no promotion, every commit needed both voters, and the intact one has it.
-
-**Wrong guess.** Every learner seemed to have a recorded claim already. A founding voter that misses its removal, and is added again, has the number 0, which nobody records.
-The leader now logs the number 1 for it.
+**First fix.** A leader of two voters committed a learner's incarnation before the promotion, and recovery did not count a learner whose first claim an intact voter had.
+That needed cluster version 2, and failed for a learner that had rebooted. The [promotion barrier](promotion-barrier.md) has replaced it.
 
 **Rejected.** An intact voter that led the last term also proves that there was no promotion, but that does not cover the loss of the leader's disk.
-
-**Limit.** A learner that also reboots before its first recovery ends has a higher number, and counts as lost. Its disk may be a copy from before a promotion.
 
 **Tests.** `GrowingGroupTest` has an old disk, an empty disk of either voter, and the former voter.

@@ -14,7 +14,8 @@ import java.util.function.IntToLongFunction;
  *
  * @param index the log index of the entry that set this membership; 1 for the initial one
  * @param learners servers that receive the log but neither campaign nor count toward a quorum
- * @param stayingVoters the two voters that stay if the membership is joint; otherwise empty
+ * @param stayingVoters the two voters that stay if the membership is joint, or all voters of a
+ *     {@linkplain #isPromotionBarrier promotion barrier}; otherwise empty
  */
 public record Membership(
     long index, List<Integer> voters, List<Integer> learners, List<Integer> stayingVoters) {
@@ -32,6 +33,14 @@ public record Membership(
 
   public boolean isJoint() {
     return !stayingVoters.isEmpty();
+  }
+
+  /**
+   * Returns whether the membership is joint although no voter leaves. Its quorums are the usual
+   * majorities, but no learner is promoted until one of them has committed another membership.
+   */
+  public boolean isPromotionBarrier() {
+    return isJoint() && stayingVoters.equals(voters);
   }
 
   public boolean isVoter(int serverId) {

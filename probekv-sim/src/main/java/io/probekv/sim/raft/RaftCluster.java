@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.probekv.core.replication.host.ReplicaHost;
 import io.probekv.core.storage.log.LogSettings;
 import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.cluster.RaftMessageInvariants;
@@ -31,6 +32,7 @@ final class RaftCluster {
   final List<RaftServer> servers = new ArrayList<>();
   final Runnable stopMessageInvariants;
   private final long retainedLogBytes;
+  int clusterVersion = ClusterVersions.getNewestSupported();
   private long lastValue;
 
   RaftCluster(Simulator simulator, int serverCount, long retainedLogBytes) {
@@ -207,6 +209,21 @@ final class RaftCluster {
   void addVoter(int serverId) {
     changeMembership(host -> host.addLearner(GROUP_ID, serverId));
     changeMembership(host -> host.promoteLearner(GROUP_ID, serverId, 0));
+  }
+
+  /** Commits the end of the promotion barrier, so that the leader alone can promote the learner. */
+  void endPromotionBarrier(int learnerId) {
+    waitUntil(
+        "the end of the barrier",
+        () -> {
+          RaftServer leader = findLeader(0);
+          ReplicaStatus status = findLeaderStatus(0);
+          return leader != null
+              && status != null
+              && (!status.membership().isPromotionBarrier()
+                  || leader.getHost().promoteLearner(GROUP_ID, learnerId, 0));
+        });
+    awaitConvergence();
   }
 
   void removeMember(int serverId) {

@@ -60,6 +60,7 @@ final class RaftServer implements ReplicaListener {
               (groupId, log) -> openMachine(groupId, log, store),
               this);
       loop.setMessageHandler((from, message) -> handleMessage(host, from, (RaftMessage) message));
+      host.setClusterVersion(() -> cluster.clusterVersion);
       hosts.add(host);
       host.start();
     }

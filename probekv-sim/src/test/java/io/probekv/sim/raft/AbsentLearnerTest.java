@@ -50,6 +50,24 @@ class AbsentLearnerTest {
   }
 
   @Test
+  void votersResumeAtTheFirstClusterVersion() {
+    addLearnerAtTheFirstClusterVersion();
+    restartVotersAfterPowerLoss();
+    cluster.commitValue();
+
+    cluster.removeMember(4);
+    assertThat(cluster.findLeaderStatus(0).membership().isJoint()).isFalse();
+  }
+
+  @Test
+  void votersWaitAtTheFirstClusterVersionOnceThePromotionIsPossible() {
+    addLearnerAtTheFirstClusterVersion();
+    cluster.endPromotionBarrier(4);
+    restartVotersAfterPowerLoss();
+    checkFirstWaitsForLearner();
+  }
+
+  @Test
   void voterWaitsIfItAndTheLearnerCouldHaveCommittedAPromotion() {
     cluster.removeMember(3);
     cluster.awaitConvergence();
@@ -90,6 +108,12 @@ class AbsentLearnerTest {
     cluster.network.unblockLink(2, 4);
     assertThat(cluster.simulator.tryRunUntil(100, () -> learner.hasRole(Role.LEADER))).isFalse();
     assertThat(cluster.getServer(2).findStatus().term()).isEqualTo(learner.findStatus().term());
+  }
+
+  private void addLearnerAtTheFirstClusterVersion() {
+    cluster.clusterVersion = ClusterVersions.FIRST;
+    cluster.removeMember(4);
+    addLearner();
   }
 
   private void restartVotersAfterPowerLoss() {

@@ -2,11 +2,14 @@ package io.probekv.sim.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.cluster.ReplicaStatus.Role;
+import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.disk.SimDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group has the voters 1 and 2, and adds the learner 3. */
@@ -56,6 +59,49 @@ class GrowingGroupTest {
     cluster.awaitConvergence();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false, 1", "1, false, 2", "1, true, 1", "2, true, 1", "2, true, 2"})
+  void groupResumesWithOneEmptyDiskAndAnInterruptedLearner(
+      int clusterVersion, boolean isRebooted, int lostId) {
+    cluster.clusterVersion = clusterVersion;
+    cluster.commitValue();
+    RaftServer learner = cluster.getServer(3);
+    Runnable allowReplies =
+        cluster.network.addFilter(
+            sent -> sent.to() != 3 || !(sent.message() instanceof RaftMessage.RecoveryReply));
+    cluster.changeMembership(host -> host.addLearner(RaftCluster.GROUP_ID, 3));
+    cluster.runForMs(1000);
+    if (isRebooted) {
+      learner.losePower();
+      learner.startProcess();
+      cluster.runForMs(1000);
+    }
+    assertThat(learner.hasRole(Role.RECOVERING)).isTrue();
+    cluster.getServer(lostId).restartWithEmptyDisk();
+    cluster.network.partitionServers(List.of(1), List.of(2));
+    cluster.runForMs(3000);
+    cluster.network.healPartitions();
+    allowReplies.run();
+
+    cluster.commitValue();
+    cluster.changeMembership(host -> host.promoteLearner(RaftCluster.GROUP_ID, 3, 0));
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void learnerIsNotPromotedWhileAVoterHasTheBarrier() {
+    cluster.commitValue();
+    cluster.changeMembership(host -> host.addLearner(RaftCluster.GROUP_ID, 3));
+    cluster.awaitConvergence();
+    RaftServer leader = cluster.awaitLeader(0);
+    cluster.network.isolateServer(3 - leader.id);
+
+    assertThat(
+            cluster.simulator.tryRunUntil(
+                2000, () -> leader.getHost().promoteLearner(RaftCluster.GROUP_ID, 3, 0)))
+        .isFalse();
+  }
+
   @Test
   void lostQuorumWithAFormerVoterThatNeverRecoveredStopsTheGroup() {
     RaftCluster shrunk = RaftCluster.startScenario();
@@ -65,6 +111,7 @@ class GrowingGroupTest {
     shrunk.runForMs(1000);
     shrunk.getServer(3).startProcess();
     shrunk.runForMs(1000);
+    shrunk.endPromotionBarrier(3);
     shrunk.getServer(2).killProcess();
     shrunk.changeMembership(host -> host.promoteLearner(RaftCluster.GROUP_ID, 3, 0));
     List.of(1, 3).forEach(serverId -> shrunk.getServer(serverId).restartWithEmptyDisk());

@@ -142,9 +142,6 @@ public final class LeaderState implements Applier.Proposer {
     LogSender sender = replicator.findSender(from);
     if (sender != null) {
       sender.handleReply(reply);
-      if (reply instanceof RaftMessage.AppendAccepted accepted) {
-        membershipChanger.preparePromotion(accepted.sender());
-      }
       continueTransfer();
       advanceCommitIndex();
     }

@@ -9,16 +9,21 @@ import io.probekv.core.replication.stream.LogSender;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.peer.Incarnation;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A leader's changes of membership, one server and one uncommitted change at a time. Each method
  * returns false if its change is not possible now. See journal/joint-membership.md.
  */
 public final class MembershipChanger {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MembershipChanger.class);
+
   private final RaftLog log;
   private final LeaderTracker leaderTracker;
   private final ReplicaState state;
@@ -61,11 +66,26 @@ public final class MembershipChanger {
       return false;
     }
     replicator.addSender(serverId);
+    List<Integer> learners = addServer(membership.learners(), serverId);
     proposeMembership(
         membership.voters(),
-        addServer(membership.learners(), serverId),
-        membership.stayingVoters());
+        learners,
+        membership.isJoint()
+            ? membership.stayingVoters()
+            : chooseStayingVoters(membership.voters(), learners));
     return true;
+  }
+
+  /**
+   * Returns all {@code voters} where a recovery must be able to rule out a promotion. A leader of
+   * any release commits the end of a joint membership first. See journal/promotion-barrier.md.
+   */
+  private List<Integer> chooseStayingVoters(List<Integer> voters, List<Integer> learners) {
+    boolean needsBarrier =
+        voters.size() == 2
+            || (voters.size() == ClusterMap.REPLICATION_FACTOR
+                && state.context().getClusterVersion() < ClusterVersions.SECOND);
+    return needsBarrier && !learners.isEmpty() ? voters : List.of();
   }
 
   /** Returns the index of this term's entry with {@code incarnation}, which it appends once. */
@@ -77,37 +97,13 @@ public final class MembershipChanger {
                 EntryTypes.INCARNATION, EntryTypes.INCARNATION_CODEC.encode(added)));
   }
 
-  /**
-   * Logs the incarnation of a learner of two voters, because one of them can miss its promotion. A
-   * former voter that has never recovered gets the number 1, since members record no lower one.
-   */
-  void preparePromotion(Incarnation sender) {
-    if (isLearnerOfTwoVoters(sender.serverId()) && canChangeMembership()) {
-      Incarnation numbered =
-          new Incarnation(sender.serverId(), Math.max(1, sender.number()), sender.continuityId());
-      if (state.fencing().admitSender(numbered)) {
-        logIncarnation(numbered);
-      }
-    }
-  }
-
-  private boolean isLearnerOfTwoVoters(int serverId) {
-    return log.getMembership().voters().size() == 2 && log.getMembership().isLearner(serverId);
-  }
-
-  private boolean isIncarnationCommitted(int serverId) {
-    Incarnation current = state.hardStateStore().getHardState().findIncarnation(serverId);
-    return incarnationIndexes.getOrDefault(current, Long.MAX_VALUE) <= log.getCommitIndex();
-  }
-
   public boolean promoteLearner(int serverId, int outgoingId) {
     Membership membership = log.getMembership();
     LogSender sender = replicator.findSender(serverId);
     if (!canChangeMembership()
         || membership.isVoter(serverId)
         || sender == null
-        || !sender.isCaughtUp()
-        || (isLearnerOfTwoVoters(serverId) && !isIncarnationCommitted(serverId))) {
+        || !sender.isCaughtUp()) {
       return false;
     }
     if (membership.isJoint()) {
@@ -117,10 +113,19 @@ public final class MembershipChanger {
     List<Integer> voters = membership.voters();
     boolean isReplacement =
         voters.size() == ClusterMap.REPLICATION_FACTOR && membership.isVoter(outgoingId);
+    List<Integer> newVoters = addServer(voters, serverId);
+    List<Integer> learners = removeServer(membership.learners(), serverId);
     proposeMembership(
-        addServer(voters, serverId),
-        removeServer(membership.learners(), serverId),
-        isReplacement ? removeServer(voters, outgoingId) : List.of());
+        newVoters,
+        learners,
+        isReplacement
+            ? removeServer(voters, outgoingId)
+            : chooseStayingVoters(newVoters, learners));
+    LOGGER.info(
+        "Server {} promotes learner {} of group {}",
+        state.context().serverId,
+        serverId,
+        state.groupId());
     return true;
   }
 
@@ -146,10 +151,11 @@ public final class MembershipChanger {
     // win.
     replicator.removeSender(sender);
     removedServerId = serverId;
+    List<Integer> learners = removeServer(membership.learners(), serverId);
+    boolean endsJointMembership =
+        membership.isVoter(serverId) || (membership.isPromotionBarrier() && learners.isEmpty());
     proposeMembership(
-        voters,
-        removeServer(membership.learners(), serverId),
-        membership.isVoter(serverId) ? List.of() : membership.stayingVoters());
+        voters, learners, endsJointMembership ? List.of() : membership.stayingVoters());
     return true;
   }
 

@@ -10,7 +10,6 @@ import io.probekv.core.replication.state.RecoveryStatus;
 import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ShardInfo;
-import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage.DiskState;
 import io.probekv.protocol.peer.RaftMessage.RecoveryReply;
@@ -221,14 +220,22 @@ final class RecoveryPoll {
   /**
    * Returns whether {@code serverIds} are learners whose promotion has not committed, and that lead
    * in no current term. One that holds its promotion learns the new incarnation from a vote reply,
-   * which release 1.0.0 does not ensure. See journal/absent-learner.md.
+   * which release 1.0.0 does not ensure. Behind a barrier, no promotion exists. See
+   * journal/absent-learner.md.
    */
   private boolean areDispensableLearners(List<Integer> serverIds) {
     Set<Integer> unknownIds = getSuspectIds();
     unknownIds.addAll(serverIds);
-    return context.getClusterVersion() >= ClusterVersions.SECOND
-        && getBestPosition().term()
-            >= state.hardStateStore().getHardState().getHistory().learnerVoteTerm()
+    boolean isPromotionBlocked =
+        findNewerMapMembership().voters().isEmpty()
+            && listRequiredMemberships().stream()
+                .filter(membership -> !Collections.disjoint(membership.learners(), serverIds))
+                .allMatch(Membership::isPromotionBarrier);
+    boolean isElectionBlocked =
+        context.getClusterVersion() >= ClusterVersions.SECOND
+            && getBestPosition().term()
+                >= state.hardStateStore().getHardState().getHistory().learnerVoteTerm();
+    return (isPromotionBlocked || isElectionBlocked)
         && Collections.disjoint(findNewerMapMembership().voters(), serverIds)
         && listRequiredMemberships().stream()
             .allMatch(
@@ -318,44 +325,11 @@ final class RecoveryPoll {
       return List.of();
     }
     Set<Integer> lostIds = getSuspectIds();
-    lostIds.removeIf(this::isUnpromotedLearner);
     return findNewerMapMembership().containsQuorum(lostIds)
             || listRequiredMemberships().stream()
                 .anyMatch(membership -> MembershipSuccessors.containsAnyQuorum(membership, lostIds))
         ? List.copyOf(lostIds)
         : List.of();
-  }
-
-  /**
-   * Returns whether {@code serverId} is a learner of two voters that is still in its first
-   * recovery. Both voters record its incarnation before a promotion, so a later disk needs a higher
-   * number. See journal/successor-quorum.md.
-   */
-  private boolean isUnpromotedLearner(int serverId) {
-    RecoveryReply reply = replies.get(serverId);
-    Incarnation claim = reply == null ? fencing.getOwnIncarnation() : reply.sender();
-    DiskState diskState = reply == null ? recoveryStatus.getDiskState() : reply.diskState();
-    if (claim == null
-        || claim.number() != 1
-        || diskState != DiskState.RECREATED
-        || context.getClusterVersion() < ClusterVersions.SECOND
-        || findNewerMapMembership().isVoter(serverId)) {
-      return false;
-    }
-    return listRequiredMemberships().stream()
-        .allMatch(
-            membership ->
-                membership.voters().size() == 2
-                    && !membership.isVoter(serverId)
-                    && membership.voters().stream().anyMatch(id -> hasIntactRecord(id, claim)));
-  }
-
-  private boolean hasIntactRecord(int voterId, Incarnation claim) {
-    RecoveryReply reply = replies.get(voterId);
-    return reply != null
-        && reply.hasState()
-        && reply.diskState() == DiskState.INTACT
-        && reply.incarnations().contains(claim);
   }
 
   /** Returns this server, and those that report a disk that is not intact. */
