@@ -159,7 +159,7 @@ class StaleMembershipTest {
     cluster.removeMember(3);
     cluster.runForMs(1000);
     cluster.changeMembership(host -> host.addLearner(1, 3));
-    cluster.awaitConvergence();
+    cluster.endPromotionBarrier(3);
     stale.killProcess();
     cluster.changeMembership(host -> host.promoteLearner(1, 3, 0));
   }
