@@ -21,6 +21,17 @@
 **Fix.** The arbiter is the least address of a sink component of the graph from servers to their seeds. Every run that reaches that component
 lists all of it. Unlike a nonce, an address survives a restart between two runs. Choosing among all seeds fails for chains of seeds.
 
-**Limit.** Seeds that do not lead to each other can still found separate clusters, like servers without seeds.
-
 **Tests.** `SeedGraphTest` and checks/bugs/operator/init_on_non_seed_hosts.py.
+
+## Seeds that overlap in part
+
+**Found by** reading. A server had the seeds X and Y, which did not lead to each other. `init` on it chose X as the arbiter, and a concurrent `init` on Y chose Y. Both founded a cluster, and the first lacked Y.
+
+**Fix.** `init` adds unlisted seeds only if the graph has one sink component. Two such runs that share a server then share that component, and so the arbiter.
+
+**Cost.** Such a command fails, and must list all servers.
+
+**What remains.** Runs that share no server, listed or reached, see exactly what two intended clusters would show, so no rule can refuse them.
+Two concurrent commands that each list another set of servers, with seeds that do not lead to each other, can still found two clusters. At least one then fails.
+
+**Test.** `PartialInitTest.initRefusesToAddSeedsThatDoNotLeadToEachOther`.

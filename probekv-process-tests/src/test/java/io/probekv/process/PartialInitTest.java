@@ -1,6 +1,7 @@
 package io.probekv.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.probekv.cli.admin.ClusterInitializer;
 import io.probekv.cli.cluster.LoopbackPorts;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +37,29 @@ final class PartialInitTest {
       ClusterMap map = initializeServer(first);
       assertThat(map.servers()).map(ServerInfo::address).containsExactly(first, second);
       assertThat(initializeServer(second).clusterId()).isEqualTo(map.clusterId());
+    }
+  }
+
+  @Test
+  void initRefusesToAddSeedsThatDoNotLeadToEachOther() throws IOException {
+    int port = LoopbackPorts.findFreeRange(9);
+    List<String> addresses =
+        Stream.of(0, 3, 6).map(offset -> "127.0.0.1:" + (port + offset)).toList();
+    try (ExtraServer first = startServer("a", addresses.get(0), addresses.get(0));
+        ExtraServer second = startServer("b", addresses.get(1), addresses.get(1));
+        ExtraServer third = startServer("c", addresses.get(2), String.join(",", addresses))) {
+      for (ExtraServer server : List.of(first, second, third)) {
+        server.awaitOutput("belongs to no cluster");
+      }
+      assertThatThrownBy(() -> initializeServer(addresses.get(2)))
+          .hasMessageContaining("list all servers in --connect");
+
+      assertThat(
+              ClusterInitializer.initializeCluster(
+                      addresses, 1, Duration.ofMinutes(1), ClientOptions.DEFAULT)
+                  .servers())
+          .map(ServerInfo::address)
+          .isEqualTo(addresses);
     }
   }
 

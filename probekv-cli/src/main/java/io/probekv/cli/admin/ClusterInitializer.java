@@ -88,6 +88,13 @@ public final class ClusterInitializer {
               shardCount == 0 ? InitialMap.getDefaultShardCount(addresses.size()) : shardCount);
       // Concurrent runs ask the same server first, so that only one of their plans is distributed.
       List<String> arbiter = List.of(addresses.get(seedGraph.findArbiterIndex(identities)));
+      if (addresses.size() > listedAddresses.size() && !seedGraph.hasSingleSink()) {
+        throw new IOException(
+            "the --seeds of "
+                + addresses
+                + " do not all lead to each other, so a concurrent 'init' could found a second cluster"
+                + " with some of them. No cluster was created; list all servers in --connect");
+      }
       checkIdentities(
           arbiter, callServers(arbiter, new ClusterRequest.Initialize(plan, clusterVersion)), plan);
     } else {

@@ -36,6 +36,19 @@ final class SeedGraph {
     return servers.stream().map(ClusterReply.Unassigned::address).toList().indexOf(arbiter);
   }
 
+  /**
+   * Returns whether the seeds of every server lead to the same arbiter. Call it after {@link
+   * #findArbiterIndex}.
+   */
+  boolean hasSingleSink() {
+    return seedsByAddress.keySet().stream()
+            .filter(this::isInSinkComponent)
+            .map(this::getReachable)
+            .distinct()
+            .count()
+        == 1;
+  }
+
   private boolean isInSinkComponent(String address) {
     return getReachable(address).stream().allMatch(seed -> getReachable(seed).contains(address));
   }
