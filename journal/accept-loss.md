@@ -89,7 +89,4 @@ Found by reading: a resumed placement group gave out the id of a removed or forg
 
 ## Limits
 
-A server that joined just before the loss, is in no other server's map, and is down for the 10 s, is forgotten, and must join again on an empty directory. No running process has a record of it,
-so none can wait for it. On its return, it cannot be told from a server whose join and removal were both lost.
-
-[last-copy.md](last-copy.md), [surviving-child.md](surviving-child.md) and [unknown-lost-child.md](unknown-lost-child.md) removed the others.
+[lost-join.md](lost-join.md), [last-copy.md](last-copy.md), [surviving-child.md](surviving-child.md) and [unknown-lost-child.md](unknown-lost-child.md) removed the known ones.

@@ -24,10 +24,39 @@ A model tester repeated the loss with a first server whose `--seeds` named only 
 
 **Cost.** A lone server starts 5 s later after a reboot. It needs `trust-disk` after a move to another machine, or after a `chown` or `chmod` of its files and a reboot.
 
-**What remains.** Take two runs. In one, a lone server stops and its machine reboots. In the other, its volume is imaged at that point, the cluster grows, all servers stop,
-and the first starts on the image. The server has the same disk, memory and options in both, and receives no message. So it serves in both or in neither.
-Waiting for `trust-disk` after every reboot would be safe, but no lone server would then resume by itself after a power loss. That was rejected, and the image remains a known issue.
-The same holds for a copy that 1.0.0 wrote, which has no marker. One other server in `--seeds` closes both cases.
-
 **Tests.** `BootstrapperTest.copiedDirectoryIsDetectedUntilItHasElectedALeader`, `RebuildTest.loneServerWaitsForUnknownServersAfterAReboot` and `recovery/old-disk-of-sole-seed`.
-`recovery/old-volume-of-sole-seed` is the expected failure; its control has running members.
+
+## An image of the volume
+
+An image keeps change times, and a copy that 1.0.0 wrote has no marker. This was first called unfixable, because the server has the same disk, memory and options as a lone one after a reboot.
+But a machine has more than one directory.
+
+**Fix.** When a cluster that one server founded grows, that server creates `grown-CLUSTER` in the user's state directory. With that file, a data directory of one server counts as a copy.
+A missing file proves nothing, so a lone server still restarts by itself, also in a container. The file follows the saved map, so a crash between them cannot block the current directory.
+
+**Rejected.** Requiring a file, or an unchanged `/etc/machine-id`, would stop a lone server whose container or machine is replaced automatically.
+
+**Tests.** `BootstrapperTest.directoryFromBeforeTheGrowthIsACopyUntilItHasElectedALeader` and `recovery/old-volume-of-sole-seed`.
+
+## The diverged server destroyed the others' data
+
+**Found by** running the remaining case further. When servers 2 and 3 returned, server 1 told them that they were removed, with the higher commit index of its own log. Both deleted the only current copies.
+
+**Fix.** A cluster's only server handles no message of an unknown server except its map. If that map has another placement voter, while the local log has none and may have committed
+without proof, the logs have diverged. The server marks its state as damaged, saves that map and exits. Its next start quarantines the state and recovers like an empty disk.
+So the cluster keeps everything that it acknowledged, and the diverged writes stay in `damaged-N`.
+
+**Rejected.** Comparing logs fails, because both can have the same term and index. Repairing in place would delete the diverged writes.
+
+**Cost.** An old copy that never served after the growth causes that exit too, if the lone server had rebooted before the copy was made.
+
+**Tests.** `GrowthTest.serverThatHasRunAloneOnAnOldImageStopsAtTheFirstContact` and `recovery/diverged-sole-seed`.
+
+## What remains
+
+Take two runs. In one, a lone server stops, and starts again after a reboot or on another machine. In the other, it is imaged at that stop, the cluster grows, and the image starts on a machine
+that has no record of the growth: the whole machine was restored, or it is another one. No member reaches it. Every file, option and message that the server can read is the same in both runs,
+so it serves in both or in neither. A lone server must resume after a power loss, so it serves. If it also grows before the first contact, its server ids collide with the others', and the divergence is not detected.
+
+A file copy that 1.0.0 wrote, on such a machine, has the same bytes as a lone server's directory that is copied for an upgrade. That must open as it is, which `FormatVersionTest` checks.
+One other server in `--seeds` closes both cases. `recovery/old-machine-of-sole-seed` is the expected failure.

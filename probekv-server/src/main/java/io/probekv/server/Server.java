@@ -16,6 +16,7 @@ import io.probekv.protocol.cluster.Release;
 import io.probekv.server.bootstrap.AddressMonitor;
 import io.probekv.server.bootstrap.Assignment;
 import io.probekv.server.bootstrap.Bootstrapper;
+import io.probekv.server.bootstrap.GrowthRecord;
 import io.probekv.server.bootstrap.JoinSettings;
 import io.probekv.server.bootstrap.SeedMapFetcher;
 import io.probekv.server.http.HttpEndpoints;
@@ -108,7 +109,7 @@ public final class Server {
             settings.seeds(),
             settings.allowsNewZone(),
             authenticator::createConnectionOptions);
-    bootstrapper = new Bootstrapper(directory, joinSettings);
+    bootstrapper = new Bootstrapper(directory, joinSettings, GrowthRecord.createDefault());
     loops =
         ServerLoop.startLoops(settings.loopCount(), monitor.getMeters()).stream()
             .map(loop -> new LoopContext(loop, authenticator, this::handleAdminRequest))
@@ -240,6 +241,7 @@ public final class Server {
             loop.attachPrefetcher(node.getShardHost()::prefetchKeys);
             node.requireSeeds(seedMapFetcher.getSeeds());
             node.expectUnknownServers(bootstrapper.isDirectoryCopy());
+            node.setDivergenceHandler(map -> haltDivergedServer(openedStorage, map));
             node.start();
             if (!assignment.isBootstrapping()) {
               warmUp.watchNode(loop, node);
@@ -259,6 +261,17 @@ public final class Server {
     barrier.arriveAndAwaitAdvance();
     seedMapFetcher.fetchMaps(
         (seed, map) -> loops.get(0).getLoop().execute(() -> nodes[0].confirmSeed(seed, map)));
+  }
+
+  /** The next start quarantines the state, and recovers from the servers of {@code grownMap}. */
+  private void haltDivergedServer(ServerStorage openedStorage, ClusterMap grownMap) {
+    openedStorage.markDamaged();
+    bootstrapper.saveMap(grownMap);
+    FatalErrors.haltWithReason(
+        "the data directory is from before the cluster grew to "
+            + grownMap.servers().size()
+            + " servers, and may have acknowledged writes that they lack. The next start moves"
+            + " its state to damaged-N, and recovers from them");
   }
 
   private void handOverWork() {

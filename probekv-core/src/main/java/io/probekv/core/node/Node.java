@@ -176,6 +176,11 @@ public final class Node {
     placement.expectUnknownServers(isDirectoryCopy);
   }
 
+  /** See {@link Placement#setDivergenceHandler}. */
+  public void setDivergenceHandler(Consumer<ClusterMap> handler) {
+    placement.setDivergenceHandler(handler);
+  }
+
   /** See {@link Placement#confirmSeed}. */
   public void confirmSeed(String seed, ClusterMap seedMap) {
     placement.confirmSeed(seed, seedMap);
@@ -228,7 +233,9 @@ public final class Node {
 
   /** Handles a message whose routing key selects this loop. */
   public void handleMessage(int from, PeerMessage message) {
-    placement.checkSender(from);
+    if (!placement.checkSender(from, message)) {
+      return;
+    }
     if (message instanceof ShardMessage toShard) {
       if (!clock.isSet()) {
         clock.deferDelivery(() -> shardHost.handleMessage(from, toShard));

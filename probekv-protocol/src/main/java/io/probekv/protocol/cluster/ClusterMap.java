@@ -87,6 +87,11 @@ public record ClusterMap(
     return server == null || server.state() == ServerState.REMOVING;
   }
 
+  /** Returns whether this map has a server that {@code other} lacks. */
+  public boolean hasServerOutside(ClusterMap other) {
+    return servers.stream().anyMatch(server -> other.findServer(server.id()) == null);
+  }
+
   /** Returns whether {@code serverId} is a member that may receive replicas. */
   public boolean isActive(int serverId) {
     ServerInfo server = findServer(serverId);

@@ -5,6 +5,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.MapDelta;
 import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.cluster.SlowServer;
 import io.probekv.protocol.wire.ClusterVersions;
@@ -12,6 +13,7 @@ import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A message about membership or the shard map. Tags 160 to 199. */
 public sealed interface PlacementMessage extends PeerMessage {
@@ -24,9 +26,21 @@ public sealed interface PlacementMessage extends PeerMessage {
   @Tag(160)
   record FetchMap(long knownVersion) implements PlacementMessage {}
 
-  /** The sender's whole map. */
+  /**
+   * The sender's whole map.
+   *
+   * @param confirmsRemoval whether the placement leader refuses to add the receiver to it again
+   */
   @Tag(161)
-  record FullMap(ClusterMap map) implements PlacementMessage {}
+  record FullMap(
+      ClusterMap map,
+      @Since(value = ClusterVersions.SECOND, ignorable = true, revised = true)
+          boolean confirmsRemoval)
+      implements PlacementMessage {
+    public FullMap(ClusterMap map) {
+      this(map, false);
+    }
+  }
 
   /**
    * Asks any server for the shards that start in a slot range. The answer is {@link KnownShards}.
@@ -93,6 +107,7 @@ public sealed interface PlacementMessage extends PeerMessage {
    *
    * @param isStopping whether it accepts no leaders or replicas, as during a shutdown or with a
    *     full disk
+   * @param sender set if the sender's map is from before a loss, which may have included its join
    */
   @Tag(164)
   record ServerReport(
@@ -100,7 +115,9 @@ public sealed interface PlacementMessage extends PeerMessage {
       int clusterVersion,
       long uptimeMs,
       boolean isStopping,
-      List<LoopReport> loops)
+      List<LoopReport> loops,
+      @Since(value = ClusterVersions.SECOND, ignorable = true, revised = true)
+          @Nullable ServerInfo sender)
       implements PlacementMessage {
     public List<GroupReport> listGroups() {
       return loops.stream().flatMap(loop -> loop.ledGroups().stream()).toList();

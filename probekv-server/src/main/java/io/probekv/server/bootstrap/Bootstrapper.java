@@ -68,6 +68,7 @@ public final class Bootstrapper implements AutoCloseable {
           new DefaultThreadFactory("probekv-bootstrap", true));
   private final boolean hasSavedMembership;
   private final CopyMarker copyMarker;
+  private final GrowthRecord growthRecord;
 
   /** What the files hold, or will hold once a failed write has been repeated. */
   private volatile @Nullable MembershipFile latestFile;
@@ -76,7 +77,8 @@ public final class Bootstrapper implements AutoCloseable {
   private int copyVersion;
 
   /** Reads the saved identity, if any. */
-  public Bootstrapper(DataDirectory directory, JoinSettings settings) throws IOException {
+  public Bootstrapper(DataDirectory directory, JoinSettings settings, GrowthRecord growthRecord)
+      throws IOException {
     String zone = settings.zone();
     String address = settings.address();
     String error = MembershipRules.checkServer(zone, address);
@@ -89,7 +91,14 @@ public final class Bootstrapper implements AutoCloseable {
     seedPoller = new SeedPoller(settings, nonce, storedIdentity);
     MembershipFile saved = MembershipFile.readFrom(directory.getPath());
     hasSavedMembership = saved != null;
-    copyMarker = new CopyMarker(directory.getPath(), saved);
+    this.growthRecord = growthRecord;
+    copyMarker =
+        new CopyMarker(
+            directory.getPath(),
+            saved,
+            saved != null
+                && saved.map().servers().size() == 1
+                && growthRecord.hasGrown(saved.map().clusterId()));
     if (saved != null) {
       ServerInfo server = saved.server();
       if (!server.zone().equals(zone) || !server.address().equals(address)) {
@@ -270,10 +279,15 @@ public final class Bootstrapper implements AutoCloseable {
   }
 
   /**
-   * Saves {@code map} within about a second, without blocking. An older map only slows a restart.
+   * Saves {@code map} within about a second, without blocking. If it has a new server, blocks until
+   * it is durable: after a power loss, the placement group may wait for that server, whose join
+   * only a saved map can then answer.
    */
   public void saveMap(ClusterMap map) {
     unsavedMap.set(map);
+    if (map.hasServerOutside(getLatestFile().map())) {
+      savePendingMap();
+    }
   }
 
   /** Blocks until {@code clusterVersion} is durable. If the disk is full, it is saved later. */
@@ -298,6 +312,8 @@ public final class Bootstrapper implements AutoCloseable {
           .writeTo(directory.getPath(), copyVersion != clusterVersion);
       copyVersion = clusterVersion;
       hasSaveFailed = false;
+      // A record that preceded the map could make the current directory seem old.
+      updateGrowthRecord(file);
     } catch (IOException e) {
       // A full disk must not stop the server; the next interval tries again.
       unsavedMap.compareAndSet(null, file.map());
@@ -307,6 +323,17 @@ public final class Bootstrapper implements AutoCloseable {
       hasSaveFailed = true;
     }
     latestFile = file;
+  }
+
+  /** A copy that has elected a leader, after {@code trust-disk}, is the whole cluster again. */
+  private void updateGrowthRecord(MembershipFile file) {
+    ClusterMap firstMap = file.plan().map();
+    boolean isSoleFounder =
+        firstMap.servers().size() == 1 && firstMap.findServer(file.server().id()) != null;
+    boolean hasGrown = file.map().servers().size() > 1;
+    if (isSoleFounder && (hasGrown || copyMarker.isValid())) {
+      growthRecord.saveState(firstMap.clusterId(), hasGrown);
+    }
   }
 
   @Override

@@ -20,17 +20,24 @@ final class CopyMarker {
   private long timeNanos;
   private boolean isValid;
 
-  CopyMarker(Path dataDirectory, @Nullable MembershipFile saved) throws IOException {
+  /** If {@code hasClusterGrown}, the directory of a cluster's only server is a copy in any case. */
+  CopyMarker(Path dataDirectory, @Nullable MembershipFile saved, boolean hasClusterGrown)
+      throws IOException {
     path = dataDirectory.resolve("copy-marker");
     timeNanos = saved == null ? 0 : saved.markerTimeNanos();
     savedTerm = saved == null ? 0 : saved.map().placementGroup().term();
-    isValid = Files.exists(path) && readTimeNanos() == timeNanos;
-    isCopy = timeNanos != 0 && !isValid;
+    isValid = !hasClusterGrown && Files.exists(path) && readTimeNanos() == timeNanos;
+    isCopy = !isValid && (timeNanos != 0 || hasClusterGrown);
   }
 
   /** Returns whether the directory was a copy at the start. */
   boolean isCopy() {
     return isCopy;
+  }
+
+  /** Returns whether the directory has a marker of its own. */
+  boolean isValid() {
+    return isValid;
   }
 
   /**
@@ -40,6 +47,7 @@ final class CopyMarker {
   long updateFile(ClusterMap map) throws IOException {
     if (map.servers().size() > 1) {
       Files.deleteIfExists(path);
+      isValid = false;
       return 0;
     }
     if (!isValid && (!isCopy || map.placementGroup().term() > savedTerm)) {

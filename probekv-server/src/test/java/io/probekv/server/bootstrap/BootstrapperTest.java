@@ -30,6 +30,7 @@ class BootstrapperTest {
   private static final ServerInfo SERVER = new ServerInfo(1, "a", "127.0.0.1:7400");
 
   @TempDir Path directory;
+  @TempDir Path stateDirectory;
   private DataDirectory dataDirectory;
 
   @org.junit.jupiter.api.BeforeEach
@@ -45,8 +46,8 @@ class BootstrapperTest {
   private Bootstrapper createBootstrapper(String zone) throws IOException {
     return new Bootstrapper(
         dataDirectory,
-        new JoinSettings(
-            zone, SERVER.address(), List.of(), false, () -> ConnectionOptions.DEFAULT));
+        new JoinSettings(zone, SERVER.address(), List.of(), false, () -> ConnectionOptions.DEFAULT),
+        new GrowthRecord(stateDirectory));
   }
 
   private ClusterRequest.Initialize initializeCluster() throws IOException {
@@ -169,6 +170,45 @@ class BootstrapperTest {
     ShardInfo elected = new ShardInfo(0, 0, 0, List.of(1), 1, List.of(), 1, 9);
     assertThat(restartAndSave(map.mergeGroups(List.of(elected)))).isTrue();
     assertThat(restartAndSave(map)).isFalse();
+  }
+
+  @Test
+  void mapWithANewServerIsSavedBeforeTheCallReturns() throws IOException {
+    ClusterMap map = addServer(initializeCluster().plan().map());
+    try (Bootstrapper bootstrapper = createBootstrapper("a")) {
+      bootstrapper.awaitMembership();
+      bootstrapper.saveMap(map);
+      assertThat(MembershipFile.readFrom(directory).map()).isEqualTo(map);
+    }
+  }
+
+  /** Release 1.0.0 saved no marker time, so its copy is like an image of the volume. */
+  @Test
+  void directoryFromBeforeTheGrowthIsACopyUntilItHasElectedALeader() throws IOException {
+    ClusterMap map = initializeCluster().plan().map();
+    MembershipFile oldFile = MembershipFile.readFrom(directory).withMarkerTime(0);
+    restartAndSave(addServer(map));
+    assertThat(restartAndSave(addServer(map))).isFalse();
+    oldFile.writeTo(directory, true);
+
+    assertThat(restartAndSave(map)).isTrue();
+    ShardInfo elected = new ShardInfo(0, 0, 0, List.of(1), 1, List.of(), 1, 9);
+    assertThat(restartAndSave(map.mergeGroups(List.of(elected)))).isTrue();
+    assertThat(restartAndSave(map)).isFalse();
+    assertThat(stateDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void clusterGrowsWithoutAWritableStateDirectory() throws IOException {
+    stateDirectory = Files.createFile(stateDirectory.resolve("file"));
+    ClusterMap map = addServer(initializeCluster().plan().map());
+    restartAndSave(map);
+    assertThat(MembershipFile.readFrom(directory).map()).isEqualTo(map);
+  }
+
+  private static ClusterMap addServer(ClusterMap map) {
+    List<ServerInfo> servers = List.of(SERVER, new ServerInfo(2, "b", "127.0.0.1:7401"));
+    return new ClusterMap(7, 3, servers, map.shards(), map.placementGroup());
   }
 
   /** Returns whether the start found a copy. */

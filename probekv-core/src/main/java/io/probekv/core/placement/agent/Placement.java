@@ -23,6 +23,7 @@ import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.cluster.SlowServer;
+import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.PlacementMessage.GroupReport;
 import java.util.ArrayList;
@@ -55,6 +56,7 @@ public final class Placement implements ReplicaListener {
   private @Nullable ReplicaAgent agent;
   private final Set<String> unconfirmedSeeds = new TreeSet<>();
   private long unknownServerDeadlineMs = Long.MIN_VALUE;
+  private Consumer<ClusterMap> divergenceHandler = grownMap -> {};
   private boolean isScanScheduled;
 
   /**
@@ -128,6 +130,8 @@ public final class Placement implements ReplicaListener {
       agent.getLostSplits().handleQuery(from, query);
     } else if (message instanceof PlacementMessage.ChildReport report && agent != null) {
       agent.getLostSplits().handleReport(from, report);
+    } else if (message instanceof PlacementMessage.FullMap reply && hasRunAlone()) {
+      handleMapAfterRunningAlone(from, reply);
     } else if (!(message instanceof PlacementMessage.Directive directive)) {
       getServer().handleMessage(from, message);
     } else if (agent != null) {
@@ -135,12 +139,46 @@ public final class Placement implements ReplicaListener {
     }
   }
 
-  /** Refreshes the map if {@code serverId} has joined since, because a reply needs its address. */
-  public void checkSender(int serverId) {
+  /**
+   * Refreshes the map if {@code serverId} has joined since, because a reply needs its address.
+   * Returns whether to handle {@code message}. A cluster's only server first needs the sender's
+   * map, because its answers from a diverged log could replace or remove the other servers'
+   * replicas.
+   */
+  public boolean checkSender(int serverId, PeerMessage message) {
     List<ServerInfo> servers = router.getClusterMap().servers();
-    if (serverId > servers.get(servers.size() - 1).id()) {
-      router.fetchMap(serverId);
+    if (serverId <= servers.get(servers.size() - 1).id()) {
+      return true;
     }
+    router.fetchMap(serverId);
+    return servers.size() > 1 || message instanceof PlacementMessage.FullMap;
+  }
+
+  /**
+   * Sets the receiver of a map that proves that this server has run alone on a directory from
+   * before the cluster grew. It must stop the server and have its state quarantined.
+   */
+  public void setDivergenceHandler(Consumer<ClusterMap> handler) {
+    divergenceHandler = handler;
+  }
+
+  /**
+   * A sole voter has synced the promotion of a second one before any map can show it. A leader
+   * knows every join of its log, so it waits for a map with that proof instead of merging an older
+   * one.
+   */
+  private void handleMapAfterRunningAlone(int from, PlacementMessage.FullMap reply) {
+    if (!reply.map().placementReplicas().equals(List.of(loop.getServerId()))) {
+      divergenceHandler.accept(reply.map());
+    } else if (getServer().findLeader() == null) {
+      getServer().handleMessage(from, reply);
+    }
+  }
+
+  private boolean hasRunAlone() {
+    return router.getClusterMap().servers().size() == 1
+        && replicas != null
+        && replicas.mayHaveCommittedAlone(ClusterMap.PLACEMENT_GROUP_ID);
   }
 
   /** Makes a recovering sole voter wait for {@link #confirmSeed} of each of {@code seeds}. */
@@ -167,7 +205,7 @@ public final class Placement implements ReplicaListener {
    * Merges the map of {@code seed}, on loop 0. Each loop gets the result before it stops waiting.
    */
   public void confirmSeed(String seed, ClusterMap seedMap) {
-    getServer().handleMessage(loop.getServerId(), new PlacementMessage.FullMap(seedMap));
+    handleMessage(loop.getServerId(), new PlacementMessage.FullMap(seedMap));
     for (int i = 0; i < loop.getLoopCount(); i++) {
       Placement sibling = placementsByLoop.apply(i);
       loop.runOnLoop(i, () -> sibling.unconfirmedSeeds.remove(seed));
@@ -314,12 +352,13 @@ public final class Placement implements ReplicaListener {
   }
 
   private void publishMap(ClusterMap map) {
+    // A new server must be in the saved map before any loop makes it a learner.
+    mapListener.accept(map);
     IndexedMap indexedMap = new IndexedMap(map);
     router.installMap(indexedMap);
     for (int i = 1; i < loop.getLoopCount(); i++) {
       Placement sibling = placementsByLoop.apply(i);
       loop.runOnLoop(i, () -> sibling.router.installMap(indexedMap));
     }
-    mapListener.accept(map);
   }
 }

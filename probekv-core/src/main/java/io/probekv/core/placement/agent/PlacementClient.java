@@ -6,6 +6,7 @@ import io.probekv.core.placement.ActiveVersion;
 import io.probekv.core.placement.map.MapRouter;
 import io.probekv.core.placement.map.ServerMap;
 import io.probekv.core.placement.report.ReportIntervals;
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
@@ -101,7 +102,10 @@ final class PlacementClient {
             activeVersion.getClusterVersion(),
             nowMs - startMs,
             isStopping || isDiskFull,
-            List.copyOf(loopReports)));
+            List.copyOf(loopReports),
+            LossEpochs.decodeEpoch(map.version()) < LossEpochs.getEpoch(map.placementGroup().term())
+                ? map.findServer(loop.getServerId())
+                : null));
     isReportRequested = false;
     unansweredCount++;
     nextReportMs =

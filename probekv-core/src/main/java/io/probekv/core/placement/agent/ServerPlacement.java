@@ -81,7 +81,7 @@ final class ServerPlacement {
     } else if (message instanceof PlacementMessage.FetchMap request) {
       serverMap.handleFetchMap(from, request);
     } else if (message instanceof PlacementMessage.FullMap reply) {
-      serverMap.mergeMap(reply.map());
+      serverMap.handleFullMap(reply);
     } else if (message instanceof PlacementMessage.FetchShards request) {
       serverMap.handleFetchShards(from, request);
     } else if (message instanceof PlacementMessage.KnownShards reply) {
@@ -129,7 +129,7 @@ final class ServerPlacement {
     }
   }
 
-  private @Nullable PlacementLeader findLeader() {
+  @Nullable PlacementLeader findLeader() {
     return group == null ? null : group.getLeader();
   }
 }

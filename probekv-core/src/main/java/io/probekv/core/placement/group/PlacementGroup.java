@@ -25,6 +25,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of group 0: the cluster version, the map, and the counters of ids. */
@@ -48,6 +50,8 @@ public final class PlacementGroup implements StateMachine {
 
   /**
    * The checkpointed state. The initial counts set the number of shards that a grown cluster needs.
+   *
+   * @param skippedServerIds the ids below {@code nextServerId} that only a lost log may have used
    */
   record State(
       int clusterVersion,
@@ -55,7 +59,9 @@ public final class PlacementGroup implements StateMachine {
       int nextServerId,
       int nextShardId,
       int initialServerCount,
-      int initialShardCount) {}
+      int initialShardCount,
+      @Since(value = ClusterVersions.SECOND, ignorable = true, revised = true)
+          List<Integer> skippedServerIds) {}
 
   record Command(
       int clusterVersion,
@@ -89,6 +95,7 @@ public final class PlacementGroup implements StateMachine {
     this.activeVersion = activeVersion;
     state = readState(store);
     activeVersion.raiseTo(state.clusterVersion());
+    publishNewServers();
   }
 
   public static StoreBatch createInitialState(ClusterMap map) {
@@ -100,7 +107,8 @@ public final class PlacementGroup implements StateMachine {
             lastServerId + 1,
             getMaxShardId(map) + 1,
             map.servers().size(),
-            map.shards().size()));
+            map.shards().size(),
+            List.of()));
   }
 
   static State readState(Store store) {
@@ -114,6 +122,10 @@ public final class PlacementGroup implements StateMachine {
 
   State getState() {
     return state;
+  }
+
+  boolean isUnusedServerId(int serverId) {
+    return serverId >= state.nextServerId() || state.skippedServerIds().contains(serverId);
   }
 
   ClusterMap getMap() {
@@ -245,6 +257,9 @@ public final class PlacementGroup implements StateMachine {
               + getMap().version());
     }
     state = computeNextState(state, command);
+    if (!delta.servers().isEmpty()) {
+      publishNewServers();
+    }
     if (recentDeltas.size() == MAX_RETAINED_DELTAS) {
       recentDeltas.removeFirst();
     }
@@ -263,19 +278,37 @@ public final class PlacementGroup implements StateMachine {
     }
   }
 
+  /**
+   * Has this server save a join at once. The group may soon need the new server, and cannot answer
+   * its next join without a leader.
+   */
+  private void publishNewServers() {
+    if (getMap().version() > serverMap.getMap().version()
+        && getMap().hasServerOutside(serverMap.getMap())) {
+      serverMap.mergeMap(getMap());
+    }
+  }
+
   static State computeNextState(State state, Command command) {
     MapDelta delta = command.delta();
     int nextServerId =
         delta.servers().stream()
             .mapToInt(server -> server.id() + 1)
             .reduce(state.nextServerId(), Math::max);
+    ClusterMap map = state.map().withVersion(delta.version() - 1).applyDeltas(List.of(delta));
     return new State(
         Math.max(state.clusterVersion(), command.clusterVersion()),
-        state.map().withVersion(delta.version() - 1).applyDeltas(List.of(delta)),
+        map,
         nextServerId + command.skippedServerIdCount(),
         command.nextShardId(),
         state.initialServerCount(),
-        state.initialShardCount());
+        state.initialShardCount(),
+        Stream.concat(
+                state.skippedServerIds().stream(),
+                IntStream.range(nextServerId, nextServerId + command.skippedServerIdCount())
+                    .boxed())
+            .filter(id -> map.findServer(id) == null && !delta.deletedServerIds().contains(id))
+            .toList());
   }
 
   /** Keeps the leader's latest {@code reportedDowntimes}, in case this replica succeeds it. */

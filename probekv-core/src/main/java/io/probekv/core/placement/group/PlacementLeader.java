@@ -71,6 +71,9 @@ public final class PlacementLeader {
   public void handleReport(int from, ServerReport report) {
     ClusterMap map = group.getMap();
     if (map.findServer(from) == null) {
+      if (report.sender() != null) {
+        repeatLostJoin(report.sender());
+      }
       return;
     }
     reports.recordReport(from, report);
@@ -90,6 +93,18 @@ public final class PlacementLeader {
             deltas == null ? List.of() : deltas,
             loadPlanner.getSlowServers(),
             map.placementGroup().hasMember(from) ? reports.listDowntimes() : List.of()));
+  }
+
+  /** A server whose id this log has never given out has joined in a log that was lost. */
+  private void repeatLostJoin(ServerInfo server) {
+    ClusterMap map = group.getMap();
+    if (!group.isUnusedServerId(server.id())
+        || map.findServerByAddress(server.address()) != null
+        || map.servers().size() >= ClusterMap.MAX_SERVERS) {
+      loop.send(server.id(), new FullMap(map, true));
+    } else if (group.canPropose()) {
+      group.proposeServer(server, () -> {});
+    }
   }
 
   public void handleRequest(int from, ForwardedRequest forwarded) {
@@ -129,6 +144,14 @@ public final class PlacementLeader {
 
   private @Nullable Reply setServerState(ClusterRequest.SetServerState change, Runnable onApplied) {
     ServerInfo server = group.getMap().findServer(change.serverId());
+    if (change.state() == ServerState.REMOVING
+        && group.getState().skippedServerIds().contains(change.serverId())) {
+      // A server that has this id from a lost log must not be added again.
+      if (group.canPropose()) {
+        group.proposeChanges(List.of(change.serverId()), List.of(), onApplied);
+      }
+      return null;
+    }
     if (server == null) {
       boolean wasMember =
           change.serverId() > 0 && change.serverId() < group.getState().nextServerId();

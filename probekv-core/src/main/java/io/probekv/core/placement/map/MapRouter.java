@@ -99,7 +99,10 @@ public final class MapRouter implements ShardRouter {
     long nowMs = loop.getMonotonicMs();
     if (nowMs >= nextMapFetchMs) {
       nextMapFetchMs = nowMs + ReportIntervals.RETRY_INTERVAL_MS;
-      loop.send(serverId, new PlacementMessage.FetchMap(getClusterMap().version()));
+      // The versions of a server that has run alone may be from a diverged log.
+      ClusterMap map = getClusterMap();
+      loop.send(
+          serverId, new PlacementMessage.FetchMap(map.servers().size() == 1 ? 0 : map.version()));
       reportStaleMap();
     }
   }

@@ -31,8 +31,30 @@ public final class ServerMap {
     replaceMap(map.mergeGroups(observations));
   }
 
+  /**
+   * A map from after a loss may lack this server only because its join was lost. The server then
+   * keeps itself and its version, until the placement leader adds it again or confirms its removal.
+   */
   public void mergeMap(ClusterMap other) {
-    replaceMap(map.mergeWith(other));
+    if (LossEpochs.decodeEpoch(other.version()) <= LossEpochs.decodeEpoch(map.version())
+        || other.findServer(loop.getServerId()) != null
+        || map.isRemoved(loop.getServerId())) {
+      replaceMap(map.mergeWith(other));
+    } else if (other.hasServerOutside(map)) {
+      MapDelta delta =
+          new MapDelta(map.version() + 1, other.servers(), List.of(), other.listGroups());
+      replaceMap(map.applyDeltas(List.of(delta)).withVersion(map.version()));
+    } else {
+      mergeGroups(other.listGroups());
+    }
+  }
+
+  public void handleFullMap(PlacementMessage.FullMap reply) {
+    if (reply.confirmsRemoval()) {
+      replaceMap(map.mergeWith(reply.map()));
+    } else {
+      mergeMap(reply.map());
+    }
   }
 
   public void applyDeltas(List<MapDelta> deltas) {

@@ -120,7 +120,8 @@ final class PlannerFixture implements Loop {
             false,
             IntStream.range(0, loopCount)
                 .mapToObj(index -> createLoopReport(serverId, index))
-                .toList()));
+                .toList(),
+            null));
   }
 
   private PlacementMessage.LoopReport createLoopReport(int serverId, int loopIndex) {

@@ -1,0 +1,14 @@
+# `accept-loss` forgot a server that had just joined
+
+**Found by** reading. A join was on two lost disks of the placement group, and in no map of a server that ran during `accept-loss`. On its return the server took itself for removed.
+
+**Cause.** Absence from a newer map meant removal. No process can wait for a server of which it has no record, so the repair must come later.
+
+**Fix.** A server that is missing from a map of a later loss epoch keeps itself in its map, and reports its zone and address. The placement leader adds it again if its log has never
+given out that id, and otherwise confirms the removal. The group's state lists the [skipped ids](accept-loss.md) for that, and `remove` deletes one from the list.
+
+A server whose join and removal were both lost, and that never learned of the removal, is added again too. That loses nothing, and `remove` can be repeated.
+
+**Limit.** Before `upgrade finalize` no ids are skipped, because 1.0.0 would not skip them. The server is then added again only if no higher id has been given out since the loss.
+
+**Test.** `LostJoinTest`.

@@ -1,0 +1,92 @@
+package io.probekv.sim.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ServerState;
+import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.sim.cluster.SimServer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only two lost disks and a server that is cut off during {@code accept-loss} know of its join. */
+final class LostJoinTest {
+  @ParameterizedTest
+  @ValueSource(ints = {ClusterVersions.FIRST, ClusterVersions.SECOND})
+  void returningServerIsAddedAgain(int clusterVersion) {
+    Scenario scenario = new Scenario(clusterVersion);
+    scenario.reconnectJoiner();
+
+    scenario.checkJoinerIsActive(true);
+  }
+
+  @Test
+  void returningServerKeepsItsIdAfterALaterJoin() {
+    Scenario scenario = new Scenario(ClusterVersions.SECOND);
+    SimServer laterJoiner = scenario.joinServer("later:7400");
+    scenario.reconnectJoiner();
+
+    scenario.checkJoinerIsActive(true);
+    assertThat(scenario.joiner.getMap().isActive(laterJoiner.getId())).isTrue();
+  }
+
+  @Test
+  void serverThatWasRemovedAfterTheLossIsNotAddedAgain() {
+    Scenario scenario = new Scenario(ClusterVersions.SECOND);
+    assertThat(
+            scenario.sendRequest(
+                new ClusterRequest.SetServerState(scenario.joiner.getId(), ServerState.REMOVING)))
+        .isEqualTo(new Reply.Ok());
+    scenario.reconnectJoiner();
+
+    scenario.checkJoinerIsActive(false);
+  }
+
+  private static final class Scenario extends LostDiskFixture {
+    final SimServer joiner;
+
+    Scenario(int clusterVersion) {
+      super(clusterVersion);
+      List<SimServer> victims = List.of(getLeader(0), listFollowers(0).get(0));
+      ClusterMap oldMap = getLeader(0).getMap();
+      cluster.getServers().stream()
+          .filter(server -> !victims.contains(server))
+          .forEach(SimServer::kill);
+      joiner = joinServer("joiner:7400");
+      network.isolateServer(joiner.getId());
+      for (SimServer victim : victims) {
+        victim.cutPower();
+        victim.setStartMap(oldMap);
+      }
+      simulator.runForMs(1000);
+      destroyDisks(victims);
+      acceptLoss(2);
+      simulator.runForMs(10_000);
+      assertThat(getLeader(0).getMap().findServer(joiner.getId())).isNull();
+    }
+
+    Reply sendRequest(ClusterRequest request) {
+      return cluster.awaitReply(getLeader(0).openConnection(0).sendRequest(request));
+    }
+
+    SimServer joinServer(String address) {
+      return cluster.addServer(
+          (ClusterReply.Joined) sendRequest(new ClusterRequest.Join("a", address)));
+    }
+
+    void reconnectJoiner() {
+      network.healPartitions();
+      simulator.runForMs(10_000);
+    }
+
+    void checkJoinerIsActive(boolean isActive) {
+      assertThat(cluster.getServers())
+          .allMatch(server -> server.getMap().isActive(joiner.getId()) == isActive);
+    }
+  }
+}
