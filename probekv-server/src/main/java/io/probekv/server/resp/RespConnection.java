@@ -6,6 +6,7 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
@@ -62,6 +63,10 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
   private final ArrayDeque<InputTimes> inputTimes = new ArrayDeque<>(2);
 
   private final InputBacklog inputBacklog;
+
+  /** The earliest time at which the input of the latest read of the socket may have arrived. */
+  private long lastReadArrivalMs;
+
   private long unparsedBytes;
   private boolean parseScheduled;
   private long replyCount;
@@ -104,11 +109,30 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     authentication.checkCertificate();
     unparsedInput.add(input.retain());
     unparsedBytes += input.capacity();
+    inputTimes.add(new InputTimes(lastReadArrivalMs, context.getLoop().getMonotonicMs()));
+    parseInput();
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext unused) {
+    // It precedes TLS, whose decrypted buffers do not show whether the socket has more input.
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext handlerContext, Object input) {
+                recordSocketRead((ByteBuf) input);
+                handlerContext.fireChannelRead(input);
+              }
+            });
+  }
+
+  private void recordSocketRead(ByteBuf input) {
     long nowMs = context.getLoop().getMonotonicMs();
-    inputTimes.add(new InputTimes(nowMs - inputBacklog.getUnreadMs(nowMs), nowMs));
+    lastReadArrivalMs = nowMs - inputBacklog.getUnreadMs(nowMs);
     inputBacklog.recordInput(nowMs, input.readableBytes(), !channel.config().isAutoRead());
     inputBacklog.recordRead(nowMs, !input.isWritable());
-    parseInput();
   }
 
   @Override

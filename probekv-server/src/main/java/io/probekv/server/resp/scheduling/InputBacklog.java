@@ -59,6 +59,6 @@ public final class InputBacklog {
   }
 
   private boolean isActive(long nowMs) {
-    return isDraining || nowMs < endMs;
+    return isDraining || nowMs - getPauseUnreadMs.getAsLong() < endMs;
   }
 }

@@ -23,6 +23,15 @@ class InputBacklogTest {
   }
 
   @Test
+  void pauseAfterBackPressureDoesNotEndTheBacklog() {
+    backlog.recordInput(1_000, 100, true);
+    backlog.recordInput(9_000, 0, false);
+    pauseUnreadMs = 2_000;
+
+    assertThat(backlog.getUnreadMs(11_000)).isEqualTo(10_000);
+  }
+
+  @Test
   void ageOfAContinuousBulkLoadIsBounded() {
     for (int nowMs = 0; nowMs <= 100_000; nowMs += 100) {
       backlog.recordInput(nowMs, 1 << 20, true);
