@@ -30,6 +30,7 @@ outcome before it starts to retain a scan's snapshot, so the record that complet
 ## Cost and limits
 
 - While a reader is behind such a commit, each pair of shards exchanges two messages per 50 ms, and the blocked shard logs one record.
+- An unanswered query is repeated to every replica. A model tester's reads waited while the placement group was down, because the map named a dead leader.
 - The messages need cluster version 2.
 
 ## Tests

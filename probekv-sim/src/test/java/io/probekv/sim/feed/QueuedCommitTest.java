@@ -10,6 +10,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.cluster.SimTransaction;
 import java.util.List;
@@ -90,6 +91,18 @@ final class QueuedCommitTest extends FeedFixture {
     finishCommit();
 
     assertThat(readValues(beginReader(), firstKey)).containsExactly("1");
+  }
+
+  @Test
+  void readPassesTheCommitWhileTheMapNamesADeadLeader() {
+    holdMessages(PlacementMessage.class::isInstance);
+    getLeader(2).kill();
+    simulator.runForMs(3000);
+    queueCommit();
+    long startMs = simulator.getNowMs();
+
+    assertThat(readValues(beginReader(), firstKey)).containsOnlyNulls();
+    assertThat(simulator.getNowMs() - startMs).isLessThan(500);
   }
 
   private void assertFeedPassesQueuedCommit(Subscription subscription) {

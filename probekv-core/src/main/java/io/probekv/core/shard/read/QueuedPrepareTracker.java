@@ -1,6 +1,7 @@
 package io.probekv.core.shard.read;
 
 import io.probekv.core.runtime.Interval;
+import io.probekv.core.runtime.ShardBroadcast;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.locking.ShardTransaction;
 import io.probekv.core.shard.locking.TransactionRegistry;
@@ -35,6 +36,10 @@ public final class QueuedPrepareTracker {
   private final TransactionRegistry registry;
   private final ReadBarrier barrier;
   private final Map<Integer, Long> nextQueryMsByShard = new TreeMap<>();
+
+  /** The map may name a dead leader of these, so their next query goes to every replica. */
+  private final IntOpenHashSet unansweredShardIds = new IntOpenHashSet();
+
   private final Interval writesQueryInterval = new Interval(1000);
   private long nextRoundMs;
   private long previousRoundTimestamp;
@@ -82,6 +87,7 @@ public final class QueuedPrepareTracker {
     }
     shardIds.remove(context.shardId);
     nextQueryMsByShard.keySet().retainAll(shardIds);
+    unansweredShardIds.retainAll(shardIds);
     shardIds.forEach((int shardId) -> nextQueryMsByShard.putIfAbsent(shardId, nowMs));
   }
 
@@ -97,14 +103,13 @@ public final class QueuedPrepareTracker {
       nextQueryMsByShard.put(
           shardId, nowMs + RETRY_INTERVAL_MS + context.loop.getRepairBackoffMs());
       int leaderId = context.getLeaderId(shardId);
-      if (leaderId != 0) {
-        context.loop.send(
-            leaderId,
-            new ShardMessage.QueryQueuedPrepares(
-                shardId,
-                context.shardId,
-                context.replica.getTerm(),
-                context.clock.nextTimestamp()));
+      ShardMessage query =
+          new ShardMessage.QueryQueuedPrepares(
+              shardId, context.shardId, context.replica.getTerm(), context.clock.nextTimestamp());
+      if (unansweredShardIds.add(shardId) && leaderId != 0) {
+        context.loop.send(leaderId, query);
+      } else {
+        ShardBroadcast.sendToReplicas(context.loop, context.environment.router, query);
       }
     }
   }
@@ -116,6 +121,7 @@ public final class QueuedPrepareTracker {
         context.state.getTransactions().recordQueuedPrepare(queued, report.timestamp());
       }
       nextQueryMsByShard.replace(report.senderShardId(), context.loop.getMonotonicMs());
+      unansweredShardIds.remove(report.senderShardId());
       barrier.resumeReads();
     }
   }
