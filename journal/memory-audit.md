@@ -14,6 +14,9 @@ showed no bound. Arrays, closures, timers, Netty's buffers and RocksDB were not 
 | Calls deferred by a split | 50,000 of any size | Charged, and refused while memory is short | Not reproduced |
 | Messages deferred by a transfer | 16 MiB a shard, without conditions and objects | Charged in full | Not reproduced |
 | Checkpoint requests | One for each bulk write during a stall | A set | Not reproduced |
+| A follower's prepares | Uncharged | Charged from 5 s on. Sooner, a large transaction's own would refuse its other shards. | `LongLivedMemoryTest`: 20 MB in doubt had no charge |
+| Congested and upgraded keys | 8 MiB each on every shard, for 30 s | 512 KiB each. Further keys get no permits. | `MarkedKeyBytesTest` |
+| Stripe hints | 25 MB on every loop | An eighth of the budget on all loops together | `LongLivedMemoryTest` |
 
 Refusing commits cannot bound fences, because a refusal is a fence. Raising the minimum start timestamp does, and is always safe.
 **Cost:** during such a storm, a prepare that is over a second late gets `UNAVAILABLE`. With the feed on, bulk writes cause more checkpoints.
@@ -31,16 +34,14 @@ Refusing commits cannot bound fences, because a refusal is a fence. Raising the 
 
 ## Bounded only loosely
 
-None of these was made to exhaust a heap, and none is charged.
+None of these was made to exhaust a heap, and none is charged. A charge only refuses transactions, which frees none of them in time.
 
 | Structure | Bound |
 |---|---|
-| A follower's prepares | What its leaders have charged, which are several budgets |
-| Commit outcomes | 24 to 28 bytes for each commit of the last 17 to 33 s, and longer for an unresponsive participant |
-| Congested and upgraded keys; sampled hot keys | 2,048 and 512 keys of up to 4 KiB a shard, for seconds |
-| Stripe hints | 65,536 keys of up to 256 bytes a loop |
-| The relocation of a group's entries | 128 MiB, and a frame buffer of up to twice that |
-| Idle connections | The limit on open files |
+| Commit outcomes | 24 to 28 bytes for each commit of the last 17 to 33 s, and longer for an unresponsive participant. That is 92 MB at 100,000 commits a second, so a charge would refuse ordinary load. |
+| Sampled hot keys | 512 keys a shard, and a 31st of one second's lock requests |
+| The relocation of a group's entries | 128 MiB, and a frame buffer of up to twice that, during one write |
+| Idle connections | 20,000 a port. One RESP connection without TLS takes 5.4 KB, by a class histogram with 5,000 of them. |
 
 ## Leads from reading
 
