@@ -45,7 +45,7 @@ final class ScanRestartTest extends StripeFixture {
   private static final String TAG = "{merchant}:";
 
   private final SimClusterClients clients = new SimClusterClients(cluster);
-  private final ProbeKvClient client = clients.createClient(cluster.getMap());
+  private ProbeKvClient client = clients.createClient(cluster.getMap());
   private final List<Key> keys = new ArrayList<>();
 
   private final class Scan {
@@ -191,6 +191,57 @@ final class ScanRestartTest extends StripeFixture {
     restartServers();
 
     assertThat(scan.readAllPages()).hasSizeGreaterThan(KEY_COUNT / 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"restart", "split"})
+  void inheritedSnapshotsOfTimedOutScansYieldToANewOne(String event) {
+    for (int i = 0; i < RetainedSnapshots.MAX_COUNT; i++) {
+      var unused = new Scan("key:", false);
+    }
+    simulator.runForMs(33_000);
+    if (event.equals("restart")) {
+      restartServers();
+    } else {
+      cluster.awaitReply(
+          cluster.openConnection(1).sendRequest(new ClusterRequest.Split(Key.SLOT_COUNT - 5000)));
+    }
+    cluster.waitUntilHealthy();
+    simulator.runForMs(2000);
+    // The first client's connections may have been reset.
+    client = clients.createClient(cluster.getMap());
+    Scan scan = new Scan("key:", false);
+
+    restartServers();
+
+    assertThat(scan.readAllPages()).hasSizeGreaterThan(KEY_COUNT / 2);
+  }
+
+  @Test
+  void newScanDoesNotReplaceOneThatIsBeingResumed() {
+    List<Envelope> retentions =
+        cluster
+            .getNetwork()
+            .recordMessages(envelope -> envelope.message() instanceof ShardMessage.RetainSnapshot);
+    Scan scan = new Scan("key:", false);
+    List<Envelope> ownRetentions = List.copyOf(retentions);
+    for (int i = 1; i < RetainedSnapshots.MAX_COUNT; i++) {
+      var unused = new Scan("key:", false);
+    }
+    // A coordinator suspends the lease when the client leaves it for another.
+    for (Envelope envelope : ownRetentions) {
+      var call = (ShardMessage.RetainSnapshot) envelope.message();
+      var suspension =
+          new ShardMessage.SetSnapshotLease(
+              call.shardId(), call.timestamp(), true, call.leaseId(), true);
+      cluster.getNetwork().deliverMessage(new Envelope(envelope.from(), envelope.to(), suspension));
+    }
+    Scan newScan = new Scan("key:", false);
+
+    restartServers();
+
+    assertThat(scan.readAllPages()).hasSizeGreaterThan(KEY_COUNT / 2);
+    assertThat(newScan.readAllPages()).hasSizeGreaterThan(KEY_COUNT / 2);
   }
 
   @Test

@@ -21,13 +21,13 @@ import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.wire.ClusterVersions;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -48,8 +48,18 @@ public final class ScanService {
   /** A lease that has missed two renewals probably has no coordinator. */
   private static final long SUSPENSION_DELAY_MS = 25_000;
 
-  /** From {@code suspendedMs} on, a new snapshot may replace the leased one. */
-  private record Lease(long suspendedMs, long endMs) {}
+  /** By default a client resumes a scan for this long, which the shard cannot tell from its end. */
+  private static final long RESUMPTION_TIMEOUT_MS = 30_000;
+
+  /** Includes the snapshots whose scans may have ended. */
+  private static final int MAX_TOTAL_COUNT = 4 * RetainedSnapshots.MAX_COUNT;
+
+  /**
+   * From {@code suspendedMs} on, a new snapshot may replace the leased one.
+   *
+   * @param isInherited whether this leader has had no message for it
+   */
+  private record Lease(long suspendedMs, long endMs, boolean isInherited) {}
 
   /** Identifies one transaction's snapshot. */
   private record LeaseKey(long timestamp, long leaseId) {}
@@ -96,7 +106,10 @@ public final class ScanService {
             ? retainedSnapshots.getLeaseAgeMs(snapshot.id())
             : ShardMessage.SetSnapshotLease.DURATION_MS;
     grantLease(
-        snapshot, last != null && last.isSuspended() ? 0 : SUSPENSION_DELAY_MS - ageMs, ageMs);
+        snapshot,
+        last != null && last.isSuspended() ? 0 : SUSPENSION_DELAY_MS - ageMs,
+        ageMs,
+        true);
   }
 
   public void pinSnapshot(ShardMessage.PinSnapshot pin) {
@@ -241,7 +254,7 @@ public final class ScanService {
         idsByLease.getOrDefault(new LeaseKey(call.timestamp(), call.leaseId()), Set.of());
     if (retainedSnapshots.hasSnapshot(
             call.leaseId(), call.timestamp(), call.firstSlot(), call.endSlot())
-        || (ownIds.isEmpty() && !tryMakeRoom(idsByLease))) {
+        || (ownIds.isEmpty() && !tryMakeRoom(idsByLease.values()))) {
       environment.completeCall(call, call.timestamp());
     } else if (ownIds.size() >= RetainedSnapshots.MAX_RANGE_COUNT) {
       // While the range that covers the shard is starting, a resend of the call gets the answer.
@@ -253,6 +266,11 @@ public final class ScanService {
             || call.endSlot() < context.getEndSlot())) {
       loadKeysAndStart(extendToShard(call));
     } else {
+      if (leasesBySnapshot.size()
+          >= RetainedSnapshots.MAX_COUNT * RetainedSnapshots.MAX_RANGE_COUNT) {
+        dropInactiveSnapshot(
+            idsByLease.values().stream().filter(ids -> !ids.equals(ownIds)), Long.MAX_VALUE);
+      }
       logStart(callId, call);
     }
   }
@@ -281,7 +299,7 @@ public final class ScanService {
             List.of(),
             call.leaseId());
     startingCalls.put(callId, snapshot);
-    grantLease(snapshot, SUSPENSION_DELAY_MS, 0);
+    grantLease(snapshot, SUSPENSION_DELAY_MS, 0, false);
     context.log.appendCommand(
         new ShardCommand.StartSnapshot(snapshot),
         () ->
@@ -318,18 +336,37 @@ public final class ScanService {
   }
 
   /**
-   * At the limit, drops the snapshot that has been suspended longest. Returns false without one.
+   * Returns false if {@link RetainedSnapshots#MAX_COUNT} scans are known to run. The snapshots of
+   * the others stay beyond that count while their scans may still continue.
    */
-  private boolean tryMakeRoom(Map<LeaseKey, Set<Long>> idsByLease) {
-    if (idsByLease.size() < RetainedSnapshots.MAX_COUNT) {
-      return true;
+  private boolean tryMakeRoom(Collection<Set<Long>> snapshots) {
+    if (snapshots.stream().filter(this::isActive).count() >= RetainedSnapshots.MAX_COUNT) {
+      return false;
     }
-    Optional<Set<Long>> suspendedIds =
-        idsByLease.values().stream()
-            .filter(ids -> getSuspendedMs(ids) <= context.loop.getMonotonicMs())
-            .min(Comparator.comparingLong(this::getSuspendedMs));
-    suspendedIds.ifPresent(ids -> ids.forEach(this::dropSnapshot));
-    return suspendedIds.isPresent();
+    if (snapshots.size() >= RetainedSnapshots.MAX_COUNT) {
+      dropInactiveSnapshot(
+          snapshots.stream(),
+          snapshots.size() >= MAX_TOTAL_COUNT
+              ? Long.MAX_VALUE
+              : context.loop.getMonotonicMs() - RESUMPTION_TIMEOUT_MS);
+    }
+    return true;
+  }
+
+  /** Drops the inactive snapshot that is suspended first, unless after {@code maxSuspendedMs}. */
+  private void dropInactiveSnapshot(Stream<Set<Long>> snapshots, long maxSuspendedMs) {
+    snapshots
+        .filter(ids -> leasesBySnapshot.keySet().containsAll(ids))
+        .filter(ids -> !isActive(ids) && getSuspendedMs(ids) <= maxSuspendedMs)
+        .min(Comparator.comparingLong(this::getSuspendedMs))
+        .ifPresent(ids -> ids.forEach(this::dropSnapshot));
+  }
+
+  private boolean isActive(Set<Long> ids) {
+    return ids.stream()
+        .map(id -> Objects.requireNonNull(leasesBySnapshot.get(id)))
+        .anyMatch(
+            lease -> !lease.isInherited() && lease.suspendedMs() > context.loop.getMonotonicMs());
   }
 
   private long getSuspendedMs(Set<Long> ids) {
@@ -434,19 +471,22 @@ public final class ScanService {
   }
 
   private void renewLease(RetainedSnapshot snapshot, long suspensionDelayMs) {
-    grantLease(snapshot, suspensionDelayMs, 0);
+    grantLease(snapshot, suspensionDelayMs, 0, false);
     if (environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND) {
       context.log.appendCommand(
           new ShardCommand.RenewSnapshotLease(snapshot.id()), CommandLog.NO_CALLBACK);
     }
   }
 
-  private void grantLease(RetainedSnapshot snapshot, long suspensionDelayMs, long ageMs) {
+  private void grantLease(
+      RetainedSnapshot snapshot, long suspensionDelayMs, long ageMs, boolean isInherited) {
     long nowMs = context.loop.getMonotonicMs();
     leasesBySnapshot.put(
         snapshot.id(),
         new Lease(
-            nowMs + suspensionDelayMs, nowMs + ShardMessage.SetSnapshotLease.DURATION_MS - ageMs));
+            nowMs + suspensionDelayMs,
+            nowMs + ShardMessage.SetSnapshotLease.DURATION_MS - ageMs,
+            isInherited));
   }
 
   private void dropSnapshot(long id) {
