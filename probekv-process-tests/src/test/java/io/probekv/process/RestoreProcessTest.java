@@ -291,12 +291,7 @@ final class RestoreProcessTest {
   @Test
   void resumeNamesTheReleaseOfAMarkerWithoutARunId() throws Exception {
     killRestoreAfterFirstBatch(backupFile);
-    client.write(
-        scanEntries().stream()
-            .map(ScanEntry::key)
-            .filter(key -> key.toString().endsWith(":run"))
-            .map(Write.Delete::new)
-            .toList());
+    deleteMarkerKey(":run");
     assertThat(runRestore("--resume").assertExitCode(1).errors()).contains("release 1.0.0");
   }
 
@@ -351,14 +346,14 @@ final class RestoreProcessTest {
   private static void assertUndoneDeleteRefusedAndDeleteCursor(Path file) {
     assertThat(runCommand("restore", "--resume", file.toString()).assertExitCode(1).errors())
         .contains("was written since the restore started");
-    deleteCursor();
+    deleteMarkerKey(":cursor");
   }
 
-  private static void deleteCursor() {
+  private static void deleteMarkerKey(String suffix) {
     client.write(
         scanEntries().stream()
             .map(ScanEntry::key)
-            .filter(key -> key.toString().endsWith(":cursor"))
+            .filter(key -> key.toString().endsWith(suffix))
             .map(Write.Delete::new)
             .toList());
   }
