@@ -52,9 +52,13 @@ public final class StripeHints {
   private final Loop loop;
   private final ShardRouter router;
   private final IntPredicate isShardResponsive;
+  private final long maxHintCount;
   private final Map<Key, Hint> hintsByKey = new FilteredKeyMap<>();
 
-  public StripeHints(Loop loop, ShardRouter router, IntPredicate isShardResponsive) {
+  /** The hints of all loops take at most an eighth of the server's {@code budgetBytes}. */
+  public StripeHints(
+      Loop loop, ShardRouter router, long budgetBytes, IntPredicate isShardResponsive) {
+    maxHintCount = Math.min(MAX_HINT_COUNT, budgetBytes / 8 / loop.getLoopCount() / MAX_HINT_BYTES);
     this.loop = loop;
     this.router = router;
     this.isShardResponsive = isShardResponsive;
@@ -79,8 +83,7 @@ public final class StripeHints {
     } else if (message.stripeCount() == 0) {
       removeHint(message.key());
     } else {
-      long shareBytes = loop.getMemory().getLimitBytes() / 8 / loop.getLoopCount();
-      if (hintsByKey.size() >= Math.min(MAX_HINT_COUNT, shareBytes / MAX_HINT_BYTES)) {
+      if (hintsByKey.size() >= maxHintCount) {
         hintsByKey.clear();
       }
       Hint hint = hintsByKey.computeIfAbsent(message.key(), unused -> new Hint());

@@ -42,7 +42,12 @@ final class LongLivedMemoryTest extends TwoShardFixture {
   @Test
   void stripeHintsStayWithinAShareOfTheBudget() {
     SimLoop loop = observer.getProcess().getLoop(0);
-    StripeHints hints = new StripeHints(loop, observer.getNode(0).getRouter(), shardId -> true);
+    StripeHints hints =
+        new StripeHints(
+            loop,
+            observer.getNode(0).getRouter(),
+            loop.getMemory().getLimitBytes(),
+            shardId -> true);
     List<Key> keys =
         IntStream.range(0, 65_000).mapToObj(i -> Key.of("%0256d".formatted(i))).toList();
     for (Key key : keys) {

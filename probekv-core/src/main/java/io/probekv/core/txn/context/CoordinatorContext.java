@@ -44,7 +44,11 @@ public record CoordinatorContext(
         new BulkQueue(loop),
         new LabelLimits(flow),
         new TxnMetrics(loop.getMeters()),
-        new StripeHints(loop, router, shardId -> links.getLink(shardId).checkResponsive()),
+        new StripeHints(
+            loop,
+            router,
+            loop.getMemory().getLimitBytes(),
+            shardId -> links.getLink(shardId).checkResponsive()),
         clusterVersion,
         detector);
   }
