@@ -41,6 +41,9 @@ after 1 s, because their sender may then commit behind a partition. `status` and
 A server of an earlier build still starts from wall clocks, and the others adopt its time. A lost or old disk has also lost its saved time: if the only
 other server of that quorum is silent, wall clocks decide. The refusal of snapshots remains for these cases, and for `trust-disk`.
 
+A model tester found two faults in the wait. Leaders kept logging cutoffs with frozen timestamps, so a restore took the wait for downtime, and its TTLs were
+too long by as much. They now log none until the clock is set (`ClockWaitTtlTest`). And a refused `trust-disk` ended the wait too.
+
 ## A timestamp that is far ahead
 
 The design review noted that hybrid clocks adopt any peer's timestamp for good. They must: votes have made it a commit's. It has had no effect on

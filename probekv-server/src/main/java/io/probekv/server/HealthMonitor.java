@@ -13,7 +13,6 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.probekv.core.node.Node;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectReply.Replica;
@@ -195,7 +194,7 @@ final class HealthMonitor {
       // Its group could not commit without another member, so no other server may stop.
       boolean isLagging =
           replica.status().role() == Role.FOLLOWER && !replica.status().waitReason().isEmpty();
-      if (isLagging || replica.status().waitReason().contains(Node.CLOCK_WAIT_REASON)) {
+      if (isLagging || replica.status().isWaitingForClock()) {
         return "shard " + groupId + " reports: " + replica.status().waitReason();
       }
     }

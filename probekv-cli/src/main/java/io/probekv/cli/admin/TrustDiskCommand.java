@@ -63,6 +63,7 @@ public final class TrustDiskCommand implements Callable<Integer> {
     if (reply.groupIds().isEmpty()) {
       System.out.println("Server " + serverId + " has no replica that waits for recovery.");
     }
+    System.out.println("It does not wait for the time of absent shards.");
     return 0;
   }
 }

@@ -80,7 +80,9 @@ public record ShardHealth(
       causes.add(leader.stats().inDoubtCount() + " transactions are in doubt");
     }
     State state =
-        leader == null ? State.UNAVAILABLE : causes.isEmpty() ? State.HEALTHY : State.DEGRADED;
+        leader == null || leader.status().isWaitingForClock()
+            ? State.UNAVAILABLE
+            : causes.isEmpty() ? State.HEALTHY : State.DEGRADED;
     return new ShardHealth(
         group.id(),
         group.firstSlot(),

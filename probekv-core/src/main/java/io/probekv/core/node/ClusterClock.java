@@ -5,6 +5,7 @@ import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.PlacementMessage.ClockReading;
@@ -23,8 +24,6 @@ import java.util.stream.Stream;
  * does the exchanges. See journal/shard-time.md.
  */
 final class ClusterClock {
-  static final String WAIT_REASON = "waiting for the cluster's time from servers ";
-
   private static final long TICK_MS = 100;
 
   /** Bounds the drift between monotonic clocks to about a message delay. */
@@ -108,7 +107,7 @@ final class ClusterClock {
     }
     ClusterClock first = getClockOfLoop.apply(0);
     List<Integer> serverIds = first.silentIds.isEmpty() ? first.awaitedIds : first.silentIds;
-    return serverIds.isEmpty() ? "" : WAIT_REASON + serverIds;
+    return serverIds.isEmpty() ? "" : ReplicaStatus.CLOCK_WAIT_REASON + serverIds;
   }
 
   /** Runs {@code delivery} once the clock is set. Beyond the queue's bound, its message is lost. */
@@ -139,9 +138,18 @@ final class ClusterClock {
     boolean isAfterAllProcesses =
         isSet() || (isAfterPreviousProcess(wallClockMicros) && awaitedIds.isEmpty());
     if (isAfterAllProcesses) {
-      publishTime(Math.max(wallClockMicros, startupReadings.getMinTimeMicros()));
+      long minTimeMicros =
+          Math.max(isSet() ? 0 : computeMinTime(), startupReadings.getMinTimeMicros());
+      publishTime(Math.max(wallClockMicros, minTimeMicros));
     }
     return isAfterAllProcesses;
+  }
+
+  /** Shard time has run since the start, which a slow wall clock would omit from the timestamps. */
+  private long computeMinTime() {
+    long uptimeMicros = loop.getMonotonicMicros() - startMonotonicMicros;
+    boolean isWallClockBehind = readWallClockMicros() < savedMicros + uptimeMicros;
+    return savedMicros + MAX_UNSAVED_MICROS + (isWallClockBehind ? uptimeMicros : 0);
   }
 
   private boolean isAfterPreviousProcess(long wallClockMicros) {
@@ -259,7 +267,7 @@ final class ClusterClock {
         wallClockMicros,
         false,
         requestsReply,
-        savedMicros + (isAfterPreviousProcess ? MAX_UNSAVED_MICROS : 0),
+        isAfterPreviousProcess ? computeMinTime() : savedMicros,
         !isAfterPreviousProcess || !silentIds.isEmpty());
   }
 

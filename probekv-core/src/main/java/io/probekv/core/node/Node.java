@@ -42,9 +42,6 @@ import org.jspecify.annotations.Nullable;
  * Everything that runs on one loop of a server. The server and the simulator both use this class.
  */
 public final class Node {
-  /** The start of a nonempty {@link #describeClockWait}. */
-  public static final String CLOCK_WAIT_REASON = ClusterClock.WAIT_REASON;
-
   private static final long HANDOVER_POLL_MS = 20;
 
   /**
@@ -269,8 +266,13 @@ public final class Node {
     } else if (request instanceof ClusterRequest.Feed feed) {
       FeedDispatcher.dispatchRequest(loop, context, feed, onReply);
     } else if (request instanceof ClusterRequest.TrustDisk) {
-      loop.runOnLoop(0, () -> context.getNode(0).clock.ignoreSilentServers());
-      replicaHost.trustDisk(onReply);
+      replicaHost.trustDisk(
+          resumed -> {
+            if (resumed.refusedGroupIds().isEmpty()) {
+              loop.runOnLoop(0, () -> context.getNode(0).clock.ignoreSilentServers());
+            }
+            onReply.accept(resumed);
+          });
     } else if (request instanceof ClusterRequest.AcceptLoss acceptance) {
       replicaHost.acceptLoss(acceptance, onReply);
     } else {

@@ -31,6 +31,13 @@ public record ReplicaStatus(
   public static final String TOTAL_LOSS =
       "no server has a copy, so all of its data is missing and it can only resume empty";
 
+  /** The server ids follow it in the {@code waitReason} of a replica that serves no request. */
+  public static final String CLOCK_WAIT_REASON = "waiting for the cluster's time from servers ";
+
+  public boolean isWaitingForClock() {
+    return waitReason.contains(CLOCK_WAIT_REASON);
+  }
+
   /** Returns a copy whose {@code waitReason} ends with {@code reason}. */
   public ReplicaStatus appendWaitReason(String reason) {
     return new ReplicaStatus(

@@ -116,6 +116,18 @@ final class StaggeredRestartTest extends TwoShardFixture {
     commitWrite(coordinator, createAdd(secondKey, 1));
   }
 
+  @Test
+  void refusedTrustDiskDoesNotEndTheWait() {
+    lateServers.forEach(SimServer::kill);
+    observer.getDisk().wipe();
+    startServers(List.of(coordinator, observer), 0);
+
+    trustDisk(observer);
+    simulator.runForMs(500);
+
+    assertThat(coordinator.getNode(0).describeClockWait()).isNotEmpty();
+  }
+
   private void startServers(List<SimServer> servers, long skewMs) {
     // The last clock readings of killed servers are in flight.
     simulator.runForMs(100);

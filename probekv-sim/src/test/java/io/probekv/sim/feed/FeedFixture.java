@@ -36,7 +36,11 @@ abstract class FeedFixture extends TwoShardFixture {
   }
 
   FeedFixture(int clusterVersion) {
-    super(NodeSettings.DEFAULT.withUnsynchronizedClocks(), 2, clusterVersion);
+    this(NodeSettings.DEFAULT.withUnsynchronizedClocks(), clusterVersion);
+  }
+
+  FeedFixture(NodeSettings settings, int clusterVersion) {
+    super(settings, 2, clusterVersion);
   }
 
   final FeedSummary setRetention(Duration retention) {

@@ -230,7 +230,8 @@ public final class ExpiryService {
       lockRestoredKeys(
           restoredPrepares.stream().flatMap(txnId -> listUndecidedKeys(txnId).stream()).toList());
     }
-    if (isCutoffDue() && unappliedCutoffs.isEmpty()) {
+    // Until the clock is set, a cutoff would advance the shard time under a frozen timestamp.
+    if (isCutoffDue() && unappliedCutoffs.isEmpty() && environment.clock.getPhysicalMicros() > 0) {
       proposeCutoff();
     }
   }
