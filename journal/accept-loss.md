@@ -84,7 +84,7 @@ An acceptance is not withdrawn if a member stops afterwards.
 
 ## Server ids that no map has
 
-Found by reading: a resumed placement group gave out the id of a removed or forgotten server again. It now skips 100 server ids, at cluster version 2.
+Found by reading: a resumed placement group gave out the id of a removed or forgotten server again. It now skips 100 server ids.
 `AcceptLossTest.placementGroupDoesNotReuseAServerIdThatNoMapHas` fails without that.
 
 ## Limits

@@ -9,6 +9,7 @@ given out that id, and otherwise confirms the removal. The group's state lists t
 
 A server whose join and removal were both lost, and that never learned of the removal, is added again too. That loses nothing, and `remove` can be repeated.
 
-**Limit.** Before `upgrade finalize` no ids are skipped, because 1.0.0 would not skip them. The server is then added again only if no higher id has been given out since the loss.
+At cluster version 1 the counter of ids cannot skip, because 1.0.0 would not follow. A join's command carries its id, so the leader chooses one above the list instead.
+A replica that runs 1.0.0 drops the list, and gives out ids as that release did.
 
 **Test.** `LostJoinTest`.

@@ -10,7 +10,6 @@ import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.cluster.SimServer;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,9 +24,10 @@ final class LostJoinTest {
     scenario.checkJoinerIsActive(true);
   }
 
-  @Test
-  void returningServerKeepsItsIdAfterALaterJoin() {
-    Scenario scenario = new Scenario(ClusterVersions.SECOND);
+  @ParameterizedTest
+  @ValueSource(ints = {ClusterVersions.FIRST, ClusterVersions.SECOND})
+  void returningServerKeepsItsIdAfterALaterJoin(int clusterVersion) {
+    Scenario scenario = new Scenario(clusterVersion);
     SimServer laterJoiner = scenario.joinServer("later:7400");
     scenario.reconnectJoiner();
 
@@ -35,9 +35,10 @@ final class LostJoinTest {
     assertThat(scenario.joiner.getMap().isActive(laterJoiner.getId())).isTrue();
   }
 
-  @Test
-  void serverThatWasRemovedAfterTheLossIsNotAddedAgain() {
-    Scenario scenario = new Scenario(ClusterVersions.SECOND);
+  @ParameterizedTest
+  @ValueSource(ints = {ClusterVersions.FIRST, ClusterVersions.SECOND})
+  void serverThatWasRemovedAfterTheLossIsNotAddedAgain(int clusterVersion) {
+    Scenario scenario = new Scenario(clusterVersion);
     assertThat(
             scenario.sendRequest(
                 new ClusterRequest.SetServerState(scenario.joiner.getId(), ServerState.REMOVING)))

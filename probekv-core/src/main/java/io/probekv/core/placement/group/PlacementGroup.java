@@ -51,7 +51,8 @@ public final class PlacementGroup implements StateMachine {
   /**
    * The checkpointed state. The initial counts set the number of shards that a grown cluster needs.
    *
-   * @param skippedServerIds the ids below {@code nextServerId} that only a lost log may have used
+   * @param skippedServerIds the ids that only a lost log may have used. At cluster version 1,
+   *     {@code nextServerId} does not pass them.
    */
   record State(
       int clusterVersion,
@@ -61,7 +62,11 @@ public final class PlacementGroup implements StateMachine {
       int initialServerCount,
       int initialShardCount,
       @Since(value = ClusterVersions.SECOND, ignorable = true, revised = true)
-          List<Integer> skippedServerIds) {}
+          List<Integer> skippedServerIds) {
+    int getFreeServerId() {
+      return computeIdAfter(skippedServerIds.stream(), nextServerId);
+    }
+  }
 
   record Command(
       int clusterVersion,
@@ -125,7 +130,7 @@ public final class PlacementGroup implements StateMachine {
   }
 
   boolean isUnusedServerId(int serverId) {
-    return serverId >= state.nextServerId() || state.skippedServerIds().contains(serverId);
+    return serverId >= state.getFreeServerId() || state.skippedServerIds().contains(serverId);
   }
 
   ClusterMap getMap() {
@@ -292,9 +297,9 @@ public final class PlacementGroup implements StateMachine {
   static State computeNextState(State state, Command command) {
     MapDelta delta = command.delta();
     int nextServerId =
-        delta.servers().stream()
-            .mapToInt(server -> server.id() + 1)
-            .reduce(state.nextServerId(), Math::max);
+        computeIdAfter(delta.servers().stream().map(ServerInfo::id), state.nextServerId());
+    int firstSkippedId = Math.max(nextServerId, state.getFreeServerId());
+    int skippedCount = LossEpochs.decodeIndex(delta.version()) == 0 ? SKIPPED_SERVER_ID_COUNT : 0;
     ClusterMap map = state.map().withVersion(delta.version() - 1).applyDeltas(List.of(delta));
     return new State(
         Math.max(state.clusterVersion(), command.clusterVersion()),
@@ -305,10 +310,13 @@ public final class PlacementGroup implements StateMachine {
         state.initialShardCount(),
         Stream.concat(
                 state.skippedServerIds().stream(),
-                IntStream.range(nextServerId, nextServerId + command.skippedServerIdCount())
-                    .boxed())
+                IntStream.range(firstSkippedId, firstSkippedId + skippedCount).boxed())
             .filter(id -> map.findServer(id) == null && !delta.deletedServerIds().contains(id))
             .toList());
+  }
+
+  private static int computeIdAfter(Stream<Integer> serverIds, int minId) {
+    return serverIds.mapToInt(id -> id + 1).reduce(minId, Math::max);
   }
 
   /** Keeps the leader's latest {@code reportedDowntimes}, in case this replica succeeds it. */

@@ -137,7 +137,8 @@ public final class PlacementLeader {
     }
     if (group.canPropose()) {
       group.proposeServer(
-          new ServerInfo(group.getState().nextServerId(), join.zone(), join.address()), onApplied);
+          new ServerInfo(group.getState().getFreeServerId(), join.zone(), join.address()),
+          onApplied);
     }
     return null;
   }
@@ -154,7 +155,7 @@ public final class PlacementLeader {
     }
     if (server == null) {
       boolean wasMember =
-          change.serverId() > 0 && change.serverId() < group.getState().nextServerId();
+          change.serverId() > 0 && change.serverId() < group.getState().getFreeServerId();
       return wasMember && change.state() == ServerState.REMOVING
           ? new Reply.Ok()
           : Reply.Failure.of(ErrorCode.ERR, "server " + change.serverId() + " is not a member");
