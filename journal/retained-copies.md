@@ -30,6 +30,12 @@ Release 1.0.0 reads the record as an interrupted snapshot, so a rollback works, 
 (upgraded-server-unready-after-move and unconfirmed-parent-blocks-drain). At cluster version 1, a replica now asks the member that reported its removal whether it has a state, which 1.0.0 answers.
 That newer copy confirms the ranges that the map gives the group, once the map shows the removal.
 
+## The time of a child's copy
+
+A model tester suspected, and `RetainedSplitTest` showed, that `accept-loss` listed a time after a commit that the copy lacked. The log had a split that the replica had not applied,
+and later commits of the parent, whose time every part got. That time also chooses among several copies. The record now keeps each skipped split with the time that the
+state had then, and a part has the earliest one that affects its slots.
+
 ## Cluster version 1
 
 Before `upgrade finalize`, a survivor could get no new voters, and could not discard a surviving child's slots: both need additions that release 1.0.0 refuses.

@@ -21,4 +21,14 @@ Slots that were served before a second loss count too. `ReturningChildTest` fail
 
 The record is ignorable, because a replica without it only keeps both copies. My first version needed cluster version 2, and left the slots down for good after a restart at version 1.
 
-**Limit.** That remains so if every voter restarts within the 250 ms before a leader has logged the record, or under release 1.0.0. At version 1, the returning child is resolved only after `upgrade finalize`.
+## After a restart at the first election
+
+The placement agent logged the record up to 250 ms after the election. If every voter restarted in between, no later leader knew the served slots, and the child stayed down.
+
+Each leader now logs the record as its first command, so it precedes every write that it covers. A leader without a record may write the first one in two cases:
+the epoch has no command yet, or its own map gives it all its slots, which no earlier leader can have exceeded. The second case also covers a parent that resumed under 1.0.0.
+`ReturningChildTest.childIsResolvedAfterARestartAtTheParentsFirstElection` fails without it.
+
+**Limit.** If only leaders of 1.0.0 have served the parent by the time that the map gets the child, and no server remembers its earlier map, both copies stay, and those slots are down.
+No protocol can choose. Values have no timestamps, so a parent that wrote those slots after the loss can have the same disks as one that had those values before it.
+The first must keep its copy, and the second should take the child's. At version 1, the returning child is resolved only after `upgrade finalize`.

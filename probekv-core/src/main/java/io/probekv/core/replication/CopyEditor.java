@@ -9,13 +9,21 @@ import java.util.List;
  * commands need not have committed.
  */
 public interface CopyEditor {
-  /** The keys of another group in {@code ranges}, and the {@code state} that completes them. */
-  record Part(int groupId, List<KeyRange> ranges, StoreBatch state) {}
+  /**
+   * The keys of another group in {@code ranges}, and the {@code state} that completes them.
+   *
+   * @param timestamp their {@link #getMaxTimestamp}
+   */
+  record Part(int groupId, List<KeyRange> ranges, long timestamp, StoreBatch state) {}
 
-  void applyCommand(byte[] command, long term);
+  /** A logged split. The log has no commit after {@code timestamp} in the slots that it moved. */
+  record SkippedSplit(int splitSlot, long timestamp) {}
+
+  /** Applies {@code command} except for its splits, which it returns. */
+  List<SkippedSplit> applyCommand(byte[] command, long term);
 
   /** Removes the keys that the map assigns to other groups, as of the next checkpoint. */
-  List<Part> splitByMap();
+  List<Part> splitByMap(List<SkippedSplit> splits);
 
   /** See {@link StateMachine#takeCheckpoint}. */
   StoreBatch takeCheckpoint();
@@ -24,8 +32,8 @@ public interface CopyEditor {
 
   List<KeyRange> getKeyRanges();
 
-  /** Returns a timestamp that no commit in the state exceeds. */
-  long getMaxTimestamp();
+  /** Returns the last timestamp up to which the log has covered all keys of the state. */
+  long getMaxTimestamp(List<SkippedSplit> splits);
 
   void close();
 }

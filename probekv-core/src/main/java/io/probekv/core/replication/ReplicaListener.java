@@ -32,6 +32,14 @@ public interface ReplicaListener {
     return null;
   }
 
+  /**
+   * Returns the highest term of the map's groups that may descend from {@code groupId}, or 0. This
+   * call comes at once.
+   */
+  default long findMaxDescendantTerm(int groupId) {
+    return 0;
+  }
+
   /** Returns the ids of the map's servers. This call comes at once. */
   default List<Integer> listKnownServers() {
     return List.of();

@@ -1,6 +1,7 @@
 package io.probekv.core.replication;
 
 import io.probekv.core.storage.StoreBatch;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link StateMachine} may ask of its replica. No method calls back before it returns. */
 public interface ReplicatedLog {
@@ -69,8 +70,13 @@ public interface ReplicatedLog {
    *
    * <p>With {@link #NO_CHILD}, that checkpoint instead deletes the keys that the command has
    * removed from the end of each of the state machine's ranges.
+   *
+   * @param incarnations the command's, or null if an earlier release proposed it
    */
-  void forkGroup(int childGroupId, StoreBatch childState);
+  void forkGroup(int childGroupId, StoreBatch childState, @Nullable ForkIncarnations incarnations);
+
+  /** Returns what a command that calls {@link #forkGroup} must contain when it is proposed. */
+  ForkIncarnations getForkIncarnations();
 
   /** Returns the last index that is durable on every member, or 0 unless this replica leads. */
   long getIndexOnAllMembers();

@@ -60,6 +60,9 @@ public final class Shard implements StateMachine {
   private boolean isCheckpointRequested;
   private boolean hasRejoinedGroup;
 
+  /** Before the first command, the term of the stored state's last entry. */
+  private long lastCommandTerm;
+
   /** The last decoded entry, which is loaded and then applied. */
   private byte @Nullable [] decodedEntry;
 
@@ -78,6 +81,7 @@ public final class Shard implements StateMachine {
     this.state = state;
     this.log = log;
     this.onClosed = onClosed;
+    lastCommandTerm = log.getAppliedTerm();
     prefetcher = new CommandPrefetcher(state, environment.keyLoader.getPrefetcher());
     deferredMessages =
         new DeferredMessages(
@@ -184,6 +188,7 @@ public final class Shard implements StateMachine {
 
   @Override
   public void applyCommand(long index, byte[] command) {
+    lastCommandTerm = log.getAppliedTerm();
     CommandLog.Proposal proposal = leader == null ? null : leader.getLog().takeProposal(index);
     List<ShardCommand> commands =
         proposal == null ? decodeCommands(command) : proposal.getCommands();
@@ -192,7 +197,7 @@ public final class Shard implements StateMachine {
     }
     for (int i = 0; i < commands.size(); i++) {
       if (commands.get(i) instanceof ShardCommand.Split split) {
-        log.forkGroup(split.childShardId(), state.applySplit(split));
+        log.forkGroup(split.childShardId(), state.applySplit(split), split.incarnations());
       } else if (proposal == null
           && commands.get(i) instanceof ShardCommand.Outcome outcome
           && contradictsEarlyOutcome(outcome)) {
@@ -243,7 +248,9 @@ public final class Shard implements StateMachine {
     environment.clock.observeTimestamp(state.getCeiling());
     recordRejoin();
     state.setLeading(true);
-    leader = new ShardLeader(new LeaderContext(id, environment, state, log), pins);
+    LeaderContext context = new LeaderContext(id, environment, state, log);
+    context.logServedSlots(lastCommandTerm);
+    leader = new ShardLeader(context, pins);
     searches.announceLeadership();
   }
 

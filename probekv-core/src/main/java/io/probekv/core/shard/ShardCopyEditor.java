@@ -14,13 +14,17 @@ import java.util.List;
 /** Edits the stored state of a shard that has no {@link Shard}. */
 record ShardCopyEditor(ShardState state, ShardEnvironment environment) implements CopyEditor {
   @Override
-  public void applyCommand(byte[] entry, long term) {
+  public List<SkippedSplit> applyCommand(byte[] entry, long term) {
+    List<SkippedSplit> splits = new ArrayList<>();
     for (ShardCommand command : ShardCommand.Batch.decodeEntry(entry).commands()) {
       // Only the map proves that a split has committed.
-      if (!(command instanceof ShardCommand.Split) && !isContradicted(command)) {
+      if (command instanceof ShardCommand.Split split) {
+        splits.add(new SkippedSplit(split.splitSlot(), state.getMaxTimestamp()));
+      } else if (!isContradicted(command)) {
         state.applyCommand(command, term, environment.loop.readMonotonicMicros());
       }
     }
+    return splits;
   }
 
   /** After an accepted loss, the log may contradict an outcome that was applied ahead of it. */
@@ -30,7 +34,7 @@ record ShardCopyEditor(ShardState state, ShardEnvironment environment) implement
   }
 
   @Override
-  public List<Part> splitByMap() {
+  public List<Part> splitByMap(List<SkippedSplit> splits) {
     List<Part> parts = new ArrayList<>();
     while (true) {
       int endSlot = state.getEndSlot();
@@ -43,6 +47,7 @@ record ShardCopyEditor(ShardState state, ShardEnvironment environment) implement
           new Part(
               owner.id(),
               ShardState.getKeyRanges(owner.id(), owner.firstSlot(), endSlot),
+              getMaxTimestamp(splits),
               state.applySplit(new ShardCommand.Split(owner.firstSlot(), owner.id()))));
     }
   }
@@ -73,8 +78,11 @@ record ShardCopyEditor(ShardState state, ShardEnvironment environment) implement
   }
 
   @Override
-  public long getMaxTimestamp() {
-    return state.getMaxTimestamp();
+  public long getMaxTimestamp(List<SkippedSplit> splits) {
+    return splits.stream()
+        .filter(split -> split.splitSlot() < state.getEndSlot())
+        .mapToLong(SkippedSplit::timestamp)
+        .reduce(state.getMaxTimestamp(), Math::min);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.probekv.sim.raft;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.replication.ForkIncarnations;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
 import io.probekv.core.storage.KeyRange;
@@ -14,6 +15,7 @@ import io.probekv.protocol.wire.Codec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A splittable state machine with one list per slot. It checks all that it loads and applies
@@ -23,7 +25,16 @@ final class ListStateMachine implements StateMachine {
   private static final int MAX_DIRTY_VALUES = 64;
 
   /** Appends {@code value} to {@code slot}, or splits there if {@code childGroupId} is not 0. */
-  record Command(int slot, long value, int childGroupId, byte[] padding) {}
+  record Command(
+      int slot,
+      long value,
+      int childGroupId,
+      byte[] padding,
+      @Nullable ForkIncarnations incarnations) {
+    Command(int slot, long value, int childGroupId, byte[] padding) {
+      this(slot, value, childGroupId, padding, null);
+    }
+  }
 
   private static final Codec<Command> CODEC = Codec.of(Command.class);
 
@@ -77,7 +88,16 @@ final class ListStateMachine implements StateMachine {
   }
 
   void proposeCommand(Command command) {
-    log.propose(CODEC.encode(command));
+    log.propose(
+        CODEC.encode(
+            command.childGroupId() == 0
+                ? command
+                : new Command(
+                    command.slot(),
+                    0,
+                    command.childGroupId(),
+                    command.padding(),
+                    log.getForkIncarnations())));
   }
 
   @Override
@@ -90,7 +110,10 @@ final class ListStateMachine implements StateMachine {
       model.checkValue(slot, lengths[slot]++, command.value());
       dirtyValues.add(writer -> writer.put(key, bytes));
     } else if (ownsSlot(slot) && slot > firstSlot) {
-      log.forkGroup(command.childGroupId(), createState(command.childGroupId(), slot, endSlot));
+      log.forkGroup(
+          command.childGroupId(),
+          createState(command.childGroupId(), slot, endSlot),
+          command.incarnations());
       endSlot = slot;
     }
   }

@@ -72,6 +72,11 @@ abstract class LostDiskFixture extends TwoShardFixture {
 
   /** Includes the placement group and shard 1, which may be on the same servers. */
   void acceptLoss(int shardId) {
+    requestAcceptance(shardId);
+    simulator.runForMs(10_000);
+  }
+
+  void requestAcceptance(int shardId) {
     List.of(0, 1, 2, 3).forEach(cluster.getRaftInvariants()::forgetCommits);
     ClusterRequest request = new ClusterRequest.AcceptLoss(List.of(0, 1, shardId));
     for (SimServer server : cluster.getServers()) {
@@ -79,6 +84,5 @@ abstract class LostDiskFixture extends TwoShardFixture {
         cluster.awaitReply(server.openConnection(0).sendRequest(request));
       }
     }
-    simulator.runForMs(10_000);
   }
 }

@@ -17,12 +17,19 @@ final class ReturningChildTest {
     new Scenario(clusterVersion).checkNewCommitSurvives(isRestarted);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "1, false", "1, true"})
+  void childIsResolvedAfterARestartAtTheParentsFirstElection(
+      int clusterVersion, boolean isChildBackAtRestart) {
+    new Scenario(clusterVersion).checkQuickRestart(isChildBackAtRestart);
+  }
+
   private static final class Scenario extends LostDiskFixture {
     Scenario(int clusterVersion) {
       super(clusterVersion);
     }
 
-    void checkNewCommitSurvives(boolean isRestarted) {
+    private void loseParentAndIsolateChild() {
       SimServer leader = getLeader(2);
       commitWrite(coordinator, createAdd(secondKey, 1));
       simulator.runForMs(500);
@@ -41,6 +48,25 @@ final class ReturningChildTest {
         victim.setStartMap(observer.getMap());
       }
       destroyDisks(List.of(coordinator, leader));
+    }
+
+    void checkQuickRestart(boolean isChildBackAtRestart) {
+      loseParentAndIsolateChild();
+      requestAcceptance(2);
+      simulator.runUntil("a leader of the parent", 10_000, () -> cluster.getLeaderId(2) != 0);
+      // Only the placement agent's next round logs the served slots.
+      commitWrite(getLeader(2), createAdd(secondKey, 10));
+      cluster.getServers().forEach(SimServer::kill);
+      if (isChildBackAtRestart) {
+        network.healPartitions();
+      }
+      cluster.getServers().forEach(SimServer::start);
+      simulator.runForMs(10_000);
+      checkChildReturns();
+    }
+
+    void checkNewCommitSurvives(boolean isRestarted) {
+      loseParentAndIsolateChild();
       acceptLoss(2);
       commitWrite(observer, createAdd(secondKey, 10));
       if (isRestarted) {
@@ -49,7 +75,10 @@ final class ReturningChildTest {
         cluster.getServers().forEach(SimServer::start);
         simulator.runForMs(3000);
       }
+      checkChildReturns();
+    }
 
+    private void checkChildReturns() {
       network.healPartitions();
       simulator.runForMs(10_000);
       assertThat(

@@ -2,6 +2,7 @@ package io.probekv.sim.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.sim.disk.SimDisk;
@@ -69,6 +70,81 @@ class MissedForkTest {
 
     assertThat(List.of(first, second))
         .allMatch(server -> server.findStatus(grandchildId).possibleLoss() != null);
+  }
+
+  @Test
+  void repeatedForkProvesNothingAboutAGrandchildOfTheSameLossEpoch() {
+    int grandchildId = CHILD_ID + 1;
+    cluster.stopMessageInvariants.run();
+    lagging.killProcess();
+    splitGroup(CHILD_SLOT, CHILD_ID);
+    moveChild(3, 4);
+    second.restartWithEmptyDisk();
+    cluster.getServer(4).restartWithEmptyDisk();
+    cluster.runForMs(5000);
+    second
+        .getHost(CHILD_ID)
+        .acceptLoss(new ClusterRequest.AcceptLoss(List.of(CHILD_ID)), reply -> {});
+    cluster.runForMs(5000);
+    // The first server then forks before any message arrives, so no incarnation reveals its loss.
+    cluster.waitUntil("a transfer", () -> second.getHost(CHILD_ID).transferLeadership(CHILD_ID, 1));
+    cluster.runForMs(1000);
+    splitGroup(CHILD_SLOT + 1, grandchildId);
+    moveReplica(CHILD_SLOT + 1, grandchildId, 4, 5);
+    List.of(first, second, cluster.getServer(4)).forEach(RaftServer::restartWithEmptyDisk);
+    cluster.runForMs(100);
+    lagging.startProcess();
+    cluster.runForMs(5000);
+    assertThat(first.acceptLoss().groupIds()).contains(1);
+    cluster.runForMs(5000);
+
+    cluster.awaitLeader(0).proposeSplit(CHILD_SLOT, CHILD_ID);
+    cluster.runForMs(5000);
+
+    assertThat(List.of(first, second))
+        .allMatch(server -> server.findStatus(grandchildId).possibleLoss() != null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateForkBringsNoLaterIncarnationOfTheParentIntoTheChild(boolean isMemberAtSplit) {
+    RaftServer replaced = cluster.getServer(4);
+    if (isMemberAtSplit) {
+      cluster.changeMembership(host -> host.addLearner(1, 4));
+      cluster.awaitConvergence();
+    }
+    lagging.killProcess();
+    splitGroup(CHILD_SLOT, CHILD_ID);
+    if (isMemberAtSplit) {
+      cluster.changeMembership(CHILD_SLOT, host -> host.removeMember(CHILD_ID, 4));
+    } else {
+      cluster.changeMembership(host -> host.addLearner(1, 4));
+    }
+    for (int index = 0; index < 3; index++) {
+      cluster.runForMs(2000);
+      replaced.losePower();
+      replaced.startProcess();
+    }
+    cluster.runForMs(2000);
+    cluster.removeMember(4);
+    replaced.restartWithEmptyDisk();
+    cluster.changeMembership(CHILD_SLOT, host -> host.addLearner(CHILD_ID, 4));
+    cluster.changeMembership(CHILD_SLOT, host -> host.promoteLearner(CHILD_ID, 4, 0));
+    Runnable deliverToChild =
+        cluster.network.addFilter(
+            sent -> sent.to() != 3 || sent.message().getRoutingKey() != CHILD_ID);
+
+    lagging.startProcess();
+    cluster.runForMs(2000);
+    deliverToChild.run();
+    cluster.runForMs(2000);
+    cluster.waitUntil(
+        "a transfer",
+        () -> cluster.awaitLeader(CHILD_SLOT).getHost(CHILD_ID).transferLeadership(CHILD_ID, 3));
+    cluster.runForMs(3000);
+
+    assertThat(replaced.replacementCount).isZero();
+    cluster.awaitConvergence();
   }
 
   @Test

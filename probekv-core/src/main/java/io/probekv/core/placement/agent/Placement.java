@@ -257,6 +257,19 @@ public final class Placement implements ReplicaListener {
   }
 
   @Override
+  public long findMaxDescendantTerm(int groupId) {
+    ShardInfo group = router.findGroup(groupId);
+    if (group == null || groupId == ClusterMap.PLACEMENT_GROUP_ID) {
+      return 0;
+    }
+    return router.getClusterMap().shards().stream()
+        .filter(shard -> shard.id() > groupId && shard.firstSlot() > group.firstSlot())
+        .mapToLong(ShardInfo::term)
+        .max()
+        .orElse(0);
+  }
+
+  @Override
   public List<Integer> listKnownServers() {
     return router.getClusterMap().servers().stream().map(ServerInfo::id).toList();
   }

@@ -15,12 +15,13 @@ public final class PlacementCopyEditor implements CopyEditor {
   }
 
   @Override
-  public void applyCommand(byte[] command, long term) {
+  public List<SkippedSplit> applyCommand(byte[] command, long term) {
     state = PlacementGroup.computeNextState(state, PlacementGroup.COMMAND_CODEC.decode(command));
+    return List.of();
   }
 
   @Override
-  public List<Part> splitByMap() {
+  public List<Part> splitByMap(List<SkippedSplit> splits) {
     return List.of();
   }
 
@@ -38,7 +39,7 @@ public final class PlacementCopyEditor implements CopyEditor {
   }
 
   @Override
-  public long getMaxTimestamp() {
+  public long getMaxTimestamp(List<SkippedSplit> splits) {
     return state.map().version();
   }
 

@@ -1,5 +1,6 @@
 package io.probekv.core.replication.apply;
 
+import io.probekv.core.replication.ForkIncarnations;
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
@@ -16,10 +17,12 @@ import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogEntry;
 import io.probekv.protocol.peer.RaftMessage.ForkPoint;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one {@link StateMachine} instance: feeds it committed commands and serves its requests. */
@@ -342,7 +345,13 @@ public final class Applier implements ReplicatedLog {
   }
 
   @Override
-  public void forkGroup(int childGroupId, StoreBatch childState) {
+  public ForkIncarnations getForkIncarnations() {
+    return new ForkIncarnations(fencing.getIncarnations());
+  }
+
+  @Override
+  public void forkGroup(
+      int childGroupId, StoreBatch childState, @Nullable ForkIncarnations incarnations) {
     List<KeyRange> previousRanges = keyRanges;
     keyRanges = stateMachine.getKeyRanges();
     if (childGroupId == NO_CHILD) {
@@ -364,8 +373,19 @@ public final class Applier implements ReplicatedLog {
     long term = LossEpochs.getFirstTerm(point.term());
     checkpointer.addFork(
         ReplicaRecord.createInitial(childGroupId, term, appliedMembership, continuityId)
-            .withParent(point, fencing.getIncarnations()),
+            .withParent(point, listInheritedIncarnations(incarnations)),
         childState);
     listener.onForkApplied();
+  }
+
+  /** The proposer may lack this server's claim, if that did not wait for it. */
+  private List<Incarnation> listInheritedIncarnations(@Nullable ForkIncarnations proposed) {
+    if (proposed == null) {
+      return fencing.getIncarnations();
+    }
+    return Stream.concat(
+            fencing.getIncarnations().stream().filter(own -> own.serverId() == context.serverId),
+            proposed.incarnations().stream())
+        .toList();
   }
 }

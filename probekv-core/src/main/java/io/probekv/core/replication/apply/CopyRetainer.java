@@ -1,6 +1,7 @@
 package io.probekv.core.replication.apply;
 
 import io.probekv.core.replication.CopyEditor;
+import io.probekv.core.replication.CopyEditor.SkippedSplit;
 import io.probekv.core.replication.EmptyGroup;
 import io.probekv.core.replication.KeyRanges;
 import io.probekv.core.replication.context.HostContext;
@@ -111,25 +112,31 @@ final class CopyRetainer {
               + " of the retained copy of group "
               + groupId);
     }
+    List<SkippedSplit> splits = new ArrayList<>(listSkippedSplits());
     for (LogEntry entry : entries) {
       if (entry.type() == EntryTypes.COMMAND) {
-        editor.applyCommand(entry.payload(), entry.term());
+        splits.addAll(editor.applyCommand(entry.payload(), entry.term()));
       }
     }
     long appliedIndex = previousIndex + entries.size();
     storedState.writeRetainedCopy(
         editor.takeCheckpoint(),
         storedState.getRanges(),
-        new RetainedCopy(appliedIndex, 0),
+        new RetainedCopy(appliedIndex, 0, splits),
         () -> {
           editor.onCheckpointWritten();
           readEntries(editor, appliedIndex);
         });
   }
 
+  private List<SkippedSplit> listSkippedSplits() {
+    return Objects.requireNonNull(storedState.getRecord().retainedCopy()).splits();
+  }
+
   private void splitCopy(CopyEditor editor, long appliedIndex) {
-    long timestamp = Math.max(1, editor.getMaxTimestamp());
-    List<CopyEditor.Part> parts = editor.splitByMap();
+    List<SkippedSplit> splits = listSkippedSplits();
+    List<CopyEditor.Part> parts = editor.splitByMap(splits);
+    long timestamp = Math.max(1, editor.getMaxTimestamp(splits));
     List<ReplicaRecord> records =
         parts.stream()
             .map(
@@ -137,7 +144,7 @@ final class CopyRetainer {
                     ReplicaRecord.createEmpty(part.groupId())
                         .withPartialState(
                             part.ranges(),
-                            new RetainedCopy(0, timestamp),
+                            new RetainedCopy(0, Math.max(1, part.timestamp()), splits),
                             storedState.getRecord().isCopyAccepted()))
             .toList();
     StoreBatch changes = editor.takeCheckpoint();
@@ -150,7 +157,7 @@ final class CopyRetainer {
           records.forEach(record -> record.writeTo(writer));
         },
         editor.getKeyRanges(),
-        new RetainedCopy(appliedIndex, timestamp),
+        new RetainedCopy(appliedIndex, timestamp, splits),
         editor::close);
     context.store.flush(() -> listener.onForksDurable(records, this::finishSplit));
   }

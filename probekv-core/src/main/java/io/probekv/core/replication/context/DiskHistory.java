@@ -2,6 +2,7 @@ package io.probekv.core.replication.context;
 
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.protocol.peer.Incarnation;
+import io.probekv.protocol.peer.RaftMessage.Fork;
 import io.probekv.protocol.peer.RaftMessage.ForkPoint;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DiskHistory {
   /** The arguments of {@link #setForkLimits}, as versions of {@link LossEpochs}. */
-  private record ForkLimits(long lostVersion, long unprovenVersion) {}
+  private record ForkLimits(@Nullable ForkPoint origin, long lostVersion, long unprovenVersion) {}
 
-  private static final ForkLimits UNKNOWN_LIMITS = new ForkLimits(Long.MAX_VALUE, Long.MAX_VALUE);
+  private static final ForkLimits UNKNOWN_LIMITS =
+      new ForkLimits(null, Long.MAX_VALUE, Long.MAX_VALUE);
 
   private final Map<Integer, ForkLimits> forkLimitsByGroup = new TreeMap<>();
   private final Map<Long, Long> highestNumbersByContinuityId = new HashMap<>();
@@ -58,6 +60,7 @@ public final class DiskHistory {
     forkLimitsByGroup.put(
         groupId,
         new ForkLimits(
+            origin,
             Math.max(minVersion, encodeLimit(term, lostIndex)),
             Math.max(minVersion, encodeLimit(term, unprovenIndex))));
   }
@@ -71,7 +74,7 @@ public final class DiskHistory {
   public synchronized boolean mayHaveForkedOnLostDisk(ForkPoint forkPoint) {
     return !isProvenSince(forkPoint)
         && LossEpochs.encodeVersion(forkPoint.term(), forkPoint.index())
-            <= getLimits(forkPoint.parentGroupId()).lostVersion();
+            <= getLimits(forkPoint.parentGroupId(), forkPoint).lostVersion();
   }
 
   /** Returns whether this disk provably has all that the server wrote since {@code forkPoint}. */
@@ -81,10 +84,22 @@ public final class DiskHistory {
         .anyMatch(
             fork ->
                 LossEpochs.encodeVersion(fork.term(), fork.index())
-                    > getLimits(fork.parentGroupId()).unprovenVersion());
+                    > getLimits(fork.parentGroupId(), forkPoint).unprovenVersion());
   }
 
-  private ForkLimits getLimits(int groupId) {
-    return forkLimitsByGroup.getOrDefault(groupId, UNKNOWN_LIMITS);
+  /**
+   * A group that was forked after a loss may have been forked before, and that log may have had the
+   * same epochs. So its limits hold only if {@code descendant} comes from the same fork.
+   */
+  private ForkLimits getLimits(int groupId, ForkPoint descendant) {
+    ForkLimits limits = forkLimitsByGroup.getOrDefault(groupId, UNKNOWN_LIMITS);
+    ForkPoint origin = limits.origin();
+    return origin == null
+            || !LossEpochs.isAfterLoss(origin.term())
+            || descendant
+                .ancestors()
+                .contains(new Fork(origin.parentGroupId(), origin.index(), origin.term()))
+        ? limits
+        : UNKNOWN_LIMITS;
   }
 }

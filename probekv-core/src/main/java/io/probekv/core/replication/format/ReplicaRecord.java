@@ -1,5 +1,6 @@
 package io.probekv.core.replication.format;
 
+import io.probekv.core.replication.CopyEditor.SkippedSplit;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
@@ -48,8 +49,9 @@ public record ReplicaRecord(
    *
    * @param appliedIndex the last local entry that it includes, committed or not
    * @param timestamp orders the copies of one group; 0 until the local log has been applied
+   * @param splits those of the applied entries
    */
-  public record RetainedCopy(long appliedIndex, long timestamp) {}
+  public record RetainedCopy(long appliedIndex, long timestamp, List<SkippedSplit> splits) {}
 
   static final int VERSION = 2;
   private static final Codec<ReplicaRecord> CODEC = Codec.of(ReplicaRecord.class);

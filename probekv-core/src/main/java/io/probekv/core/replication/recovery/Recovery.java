@@ -180,7 +180,9 @@ public final class Recovery {
     acceptedPosition = poll.getBestCopy().position();
     totalLoss.acceptIfDetected().ifPresent(transitions::observeTerm);
     lossResumeMs = context.getNowMs() + context.getLossDelayMs();
-    transitions.observeTerm(hardStateStore.getTerm() + LossEpochs.TERM_COUNT);
+    // A child that is forked again starts in this epoch, which must follow those of its first fork.
+    long term = Math.max(hardStateStore.getTerm(), context.listener.findMaxDescendantTerm(groupId));
+    transitions.observeTerm(term + LossEpochs.TERM_COUNT);
     return true;
   }
 

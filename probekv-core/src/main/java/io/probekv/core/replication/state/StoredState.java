@@ -64,7 +64,9 @@ public final class StoredState {
   public void retainCheckpoint(boolean isAccepted, Runnable onWritten) {
     record =
         record.withPartialState(
-            ranges, new ReplicaRecord.RetainedCopy(record.applied().index(), 0), isAccepted);
+            ranges,
+            new ReplicaRecord.RetainedCopy(record.applied().index(), 0, List.of()),
+            isAccepted);
     claimRanges(ranges);
     writeWithRecord(writer -> {}, record, onWritten);
   }

@@ -143,7 +143,7 @@ public final class Splitter {
     if (!LossEpochs.isAfterLoss(context.replica.getTerm())) {
       return false;
     }
-    mappedEndSlot = readMappedEndSlot();
+    mappedEndSlot = context.readMappedEndSlot();
     return context.replica.isAwaitingSecondVoter()
         || hasUnknownParticipant(call)
         || (mappedEndSlot < context.getEndSlot()
@@ -177,15 +177,6 @@ public final class Splitter {
 
   private boolean isSlotOfLostChild(int slot) {
     return slot >= mappedEndSlot && slot < context.getEndSlot();
-  }
-
-  private int readMappedEndSlot() {
-    return context
-        .environment
-        .router
-        .getClusterMap()
-        .findShard(context.state.getFirstSlot())
-        .endSlot();
   }
 
   public void tick() {

@@ -1,5 +1,6 @@
 package io.probekv.core.shard.leader;
 
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
@@ -12,6 +13,7 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.wire.ClusterVersions;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,12 +69,44 @@ public final class LeaderContext {
     return endSlot;
   }
 
+  /**
+   * After an accepted loss, logs the slots that this leader is about to serve, ahead of any command
+   * that uses them. It logs nothing if an earlier leader may have served more without that record.
+   *
+   * @param lastCommandTerm the term of the last applied command, or a later one
+   */
+  public void logServedSlots(long lastCommandTerm) {
+    long epoch = LossEpochs.getEpoch(replica.getTerm());
+    if (epoch == 0) {
+      return;
+    }
+    int mappedEndSlot = readMappedEndSlot();
+    OptionalInt logged = state.findServedEndSlot(epoch);
+    if (logged.isPresent()
+        ? mappedEndSlot > logged.getAsInt()
+        : mappedEndSlot >= endSlot || LossEpochs.getEpoch(lastCommandTerm) < epoch) {
+      log.appendCommand(
+          new ShardCommand.RaiseCeiling(0, new ShardCommand.ServedSlots(epoch, mappedEndSlot)),
+          CommandLog.NO_CALLBACK);
+    }
+  }
+
+  /** Returns the shard's end slot in this server's map. */
+  public int readMappedEndSlot() {
+    return environment.router.getClusterMap().findShard(state.getFirstSlot()).endSlot();
+  }
+
   /** Proposes {@code split}, and stops serving the slots that it moves. */
   public void proposeSplit(ShardCommand.Split split) {
     endSlot = split.splitSlot();
     // The reads that released the last locks may still wait for a ceiling, which the child needs.
     raiseCeilingToClock();
-    log.appendCommand(split, CommandLog.NO_CALLBACK);
+    log.appendCommand(
+        new ShardCommand.Split(
+            split.splitSlot(), split.childShardId(), replica.getForkIncarnations()),
+        CommandLog.NO_CALLBACK);
+    // No recovery reply may fall between the read of the incarnations and the append.
+    log.flushCommands();
   }
 
   /** Returns whether the shard still has {@code slot}, and otherwise rejects {@code call}. */

@@ -1,5 +1,6 @@
 package io.probekv.core.shard.state;
 
+import io.probekv.core.replication.ForkIncarnations;
 import io.probekv.core.shard.data.ExpiryCutoff;
 import io.probekv.core.shard.data.RetainedSnapshot;
 import io.probekv.protocol.Key;
@@ -146,7 +147,16 @@ public sealed interface ShardCommand {
 
   /** Moves the slots from {@code splitSlot} on, in which nothing is locked, to a new shard. */
   @Tag(6)
-  record Split(int splitSlot, int childShardId) implements ShardCommand {}
+  record Split(
+      int splitSlot,
+      int childShardId,
+      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+          @Nullable ForkIncarnations incarnations)
+      implements ShardCommand {
+    public Split(int splitSlot, int childShardId) {
+      this(splitSlot, childShardId, null);
+    }
+  }
 
   /**
    * Expires the keys that {@code cutoff} covers.
