@@ -22,10 +22,19 @@ A stripe's moved sum never restarts. A merge closes the stripe instead of deleti
 | The funded sum as a lease in the leader's memory | Covered debits would fail while any stripe's shard is down. |
 | Delete a closed stripe once every home replica has the merge | If the stripe's shard then lost the deletion and the next creation, the old moved sum would count as credits. |
 
-**Costs.** A stripe that has had credits stays stored for good, with its key and 19 bytes. Adding stripes takes one more round trip, for a locking read of them.
+**Costs.** A stripe that has had credits stays stored for good, with its key and 23 bytes. Adding stripes takes one more round trip, for a locking read of them.
 A server of 575246bb would drop a moved sum at its next add, so such values have a kind of their own, at which that build stops.
 
-**Remaining.** If a stripe's shard loses a move, the credits that its survivor has count there and at home. `OpenCommitBugsTest` shows it.
+## The same loss on a stripe's shard
+
+If the stripe's shard lost a move, its survivor's credits counted there and at home: 5 became 10. The moved sums reveal that loss, but not
+which of the stripe's credits are older than it. So a stripe also stores the loss epoch of its credits, and those of earlier epochs count as moved.
+The counter then has what the home value took, or the survivor's total if that is more, and every later credit.
+
+The conversion happens at each read and add, because stripes have no index, and a scan of the shard would delay its resumption. An add has the epoch of
+its prepare, so replicas agree in whichever order they apply outcomes. Converted credits do not fund the home value. The first debit that needs them moves them.
+
+**Limit.** A stripe from before `upgrade finalize` has no epoch until its first move, so a loss of that move still counts twice.
 
 **Tests.** `StripeLossTest`, `ShardDataTest.readHasTheMovesOfItsTimestampWhenTheyApplyOutOfOrder`, `UnfinalizedStripeTest`, and the script above, which also empties the stripes with a put.
 

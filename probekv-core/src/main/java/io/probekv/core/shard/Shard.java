@@ -2,6 +2,7 @@ package io.probekv.core.shard;
 
 import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.lock.LockTable;
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
 import io.probekv.core.shard.data.ShardData;
@@ -81,6 +82,7 @@ public final class Shard implements StateMachine {
     this.state = state;
     this.log = log;
     this.onClosed = onClosed;
+    state.getData().setLossEpoch(() -> Math.toIntExact(LossEpochs.getEpoch(log.getAppliedTerm())));
     lastCommandTerm = log.getAppliedTerm();
     prefetcher = new CommandPrefetcher(state, environment.keyLoader.getPrefetcher());
     deferredMessages =

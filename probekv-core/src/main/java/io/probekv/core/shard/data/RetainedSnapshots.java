@@ -118,13 +118,14 @@ public final class RetainedSnapshots {
    * Pins {@code snapshot}, which must have been complete before the last written checkpoint.
    * Returns null if it has been dropped.
    */
-  public @Nullable PinnedSnapshot pinSnapshot(RetainedSnapshot snapshot) {
+  public @Nullable PinnedSnapshot pinSnapshot(RetainedSnapshot snapshot, int lossEpoch) {
     return findEntry(snapshot.id()) == null
         ? null
         : new PinnedSnapshot(
             store.openView(),
             getValues(shardId, snapshot),
-            Objects.requireNonNull(snapshot.cutoff()));
+            Objects.requireNonNull(snapshot.cutoff()),
+            lossEpoch);
   }
 
   /** Keeps the values that are replaced from now on. */
