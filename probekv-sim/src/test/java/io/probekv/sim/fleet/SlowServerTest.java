@@ -39,7 +39,11 @@ class SlowServerTest {
 
   @Test
   void tailLatencyRecoversTenSecondsAfterAServerIsDelayed() {
-    SimFleet fleet = new SimFleet(1, 6, 1, UNIFORM_ACCOUNTS);
+    FleetOptions options = new FleetOptions(6);
+    options.maxSlowdown = 1;
+    // Two long pauses of the machines in a window set its p99, so they must not depend on traffic.
+    options.hasFixedPauses = true;
+    SimFleet fleet = new SimFleet(options, UNIFORM_ACCOUNTS, Map.of());
     assertTailLatencyRecovers(fleet, List.of(fleet.getServer(2)));
     FleetAudit.stopAndAudit(fleet);
   }
