@@ -39,9 +39,10 @@ after 1 s, because their sender may then commit behind a partition. `status` and
 | Wait only with the feed on, and otherwise refuse snapshots | Snapshots of both sides must be refused when the times merge, which needs an epoch in every read. |
 
 A server of an earlier build still starts from wall clocks, and the others adopt its time. A lost or old disk has also lost its saved time: if the only
-other server of that quorum is silent, wall clocks decide. The refusal of snapshots remains for these cases, and for `trust-disk`.
+other server of that quorum is silent, wall clocks decide (`OpenSnapshotBugsTest`). The refusal of snapshots remains for these cases, and for `trust-disk`.
 
-A model tester found two faults in the wait. Leaders kept logging cutoffs with frozen timestamps, so a restore took the wait for downtime, and its TTLs were
+A model tester found three faults in the wait. A dead learner counted as a quorum beside a sole voter, or together with the voter of its own zone (`StartupReadingsTest`).
+Leaders kept logging cutoffs with frozen timestamps, so a restore took the wait for downtime, and its TTLs were
 too long by as much. They now log none until the clock is set (`ClockWaitTtlTest`). And a refused `trust-disk` ended the wait too.
 
 ## A timestamp that is far ahead

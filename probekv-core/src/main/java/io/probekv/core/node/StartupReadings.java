@@ -65,17 +65,37 @@ final class StartupReadings {
 
   private List<Integer> listQuorumsWithout(ClusterMap map, IntPredicate isCounted) {
     return map.shards().stream()
-        .flatMap(shard -> findQuorumWithout(shard, isCounted).stream())
+        .flatMap(shard -> findQuorumWithout(map, shard, isCounted).stream())
         .distinct()
         .sorted()
         .toList();
   }
 
-  /** A learner counts as a voter, because the map may not show its promotion yet. */
-  private List<Integer> findQuorumWithout(ShardInfo shard, IntPredicate isCounted) {
+  /**
+   * A learner counts as a voter, because the map may not show its promotion yet. It is in no quorum
+   * alone, nor only with the voter that it replaces.
+   */
+  private List<Integer> findQuorumWithout(ClusterMap map, ShardInfo shard, IntPredicate isCounted) {
     List<Integer> others =
         shard.listMembers().stream().filter(id -> id != ownId && !isCounted.test(id)).toList();
-    return others.size() > shard.replicas().size() / 2 ? others : List.of();
+    int quorumSize = shard.replicas().size() / 2 + 1;
+    if (others.stream().filter(shard.replicas()::contains).count() >= quorumSize) {
+      return others;
+    }
+    // With a voter in each of three zones, a learner can replace only that of its own zone.
+    boolean isOneZone =
+        !others.isEmpty()
+            && countZones(map, others) == 1
+            && countZones(map, shard.replicas()) == ClusterMap.REPLICATION_FACTOR;
+    return others.size() >= Math.max(2, quorumSize) && !isOneZone ? others : List.of();
+  }
+
+  private static long countZones(ClusterMap map, List<Integer> serverIds) {
+    return serverIds.stream()
+        .map(map::findServer)
+        .map(server -> server == null ? "" : server.zone())
+        .distinct()
+        .count();
   }
 
   private boolean hasReading(int serverId, long maxAgeMs) {
