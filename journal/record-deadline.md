@@ -78,4 +78,4 @@ longer. Their connection pings every 10 s, and after a minute without such a req
 a record TTL takes one more attempt, its record lives for up to 2.5 s with a shorter TTL, and it can commit for at most 5 minutes. With `withAge`, its record lives for up to 5 minutes with a shorter TTL. Past its deadline, it
 gets the stored outcome or `OUTCOME_UNKNOWN`. Behind 8 MiB of unparsed input, a `TXN.EXEC` can count as older than it is, by the time for 64 MiB of input.
 
-**Tests.** `ClientOutcomeTest`, `ExecutionTest`, `ExecOutcomeTest`, `ImplicitWindowTest`, `InputBacklogTest`, and `checks/bugs/outcomes/*-runs-late.py`.
+**Tests.** `OpenRespBugsTest` has the open connection as an expected failure. `ClientOutcomeTest`, `ExecutionTest`, `ExecOutcomeTest`, `ImplicitWindowTest`, `InputBacklogTest`, and `checks/bugs/outcomes/*-runs-late.py`.

@@ -22,5 +22,5 @@ having it cached. It would need a disk read before each such write, and the hist
 
 ## Tests
 
-`FirstPageTest` covers the refused pin, and has the later scan as an expected failure. `ScanRestartTest` and `SnapshotPinTest` cover all but the client's pause. `checks/bugs/client/parallel-scan-restart.py`,
+`FirstPageTest` covers the refused pin, and `OpenSnapshotBugsTest` has the later scan as an expected failure. `ScanRestartTest` and `SnapshotPinTest` cover all but the client's pause. `checks/bugs/client/parallel-scan-restart.py`,
 `client/scan-client-pause.py`, `history/scans-share-snapshot-lease.py` and `history/ended-scans-keep-snapshots.py` show the four on processes.

@@ -11,7 +11,7 @@ slots now sums each page's counters, since its resumption pins all slots again.
 
 A restart of the token's own server still ends the token, with `UNAVAILABLE`. A cursor could carry the snapshot to another server, which was not built.
 The manual promises a rollback when the connection of a token's latest command closes, which that restart usually causes, and that the token then repeats its error.
-A new token cannot continue either, since programs that use a cursor in a new transaction expect a new snapshot. `TokenScanTest` has the case as an expected failure.
+A new token cannot continue either, since programs that use a cursor in a new transaction expect a new snapshot. `OpenRespBugsTest` has the case as an expected failure.
 
 ## Cost and tests
 

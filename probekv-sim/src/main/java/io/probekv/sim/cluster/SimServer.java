@@ -33,7 +33,7 @@ public final class SimServer {
   private final ServerInfo info;
   private final NodeSettings settings;
   private final SimDisk disk;
-  private final ClockStore clockStore = new SimClockStore();
+  private ClockStore clockStore = new SimClockStore();
   private final Set<SimConnection> connections = new LinkedHashSet<>();
   private ClusterMap map;
   private Release release = Release.getCurrent();
@@ -156,6 +156,11 @@ public final class SimServer {
   }
 
   /** Makes the wall clock jump. The skew outlives a restart. */
+  /** Deletes the saved time of a stopped server, which a wipe of its {@link SimDisk} keeps. */
+  public void deleteSavedTime() {
+    clockStore = new SimClockStore();
+  }
+
   public void setClockSkewMs(long skewMs) {
     clockSkewMs = skewMs;
     getProcess().setClockSkewMs(skewMs);

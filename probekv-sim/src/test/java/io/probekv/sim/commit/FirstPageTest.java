@@ -32,9 +32,8 @@ final class FirstPageTest extends TwoShardFixture {
     assertThat(((TxnReply.Page) reply).entries()).map(ScanEntry::key).containsExactly(firstKey);
   }
 
-  /** Expected failure: the new leader has no history of the keys that it had not cached. */
   @Test
-  void laterReadFailsInsteadOfChangingItsSnapshot() {
+  void laterReadNeverChangesItsSnapshot() {
     cluster.awaitReply(
         connection.sendRequest(
             new TxnRequest.Read(1, TxnOptions.READ_ONLY, false, List.of(secondKey))));

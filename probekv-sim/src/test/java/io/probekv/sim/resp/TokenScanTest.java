@@ -39,18 +39,6 @@ final class TokenScanTest {
     assertThat(client.runCommand("TXN.COMMIT " + token)).isEqualTo("+OK");
   }
 
-  /** Expected failure: only the token's server knows its snapshot. */
-  @Test
-  void restartOfTheTokensServerEndsTheScan() {
-    startScan("READONLY");
-    resp.killServer(1);
-    resp.startServer(1);
-    resp.cluster.waitUntilHealthy();
-
-    assertThat(resp.connect(2, 0).runCommand("TXN.SCAN " + token + " key: " + cursor))
-        .startsWith("-UNAVAILABLE");
-  }
-
   @Test
   void timeoutCoversTheResumptions() {
     long startMs = resp.simulator.getNowMs();
