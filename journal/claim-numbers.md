@@ -31,13 +31,22 @@ The first round comes first because only an unraised claim reveals that the disk
 **Rejected.** Raising the number without a second round lets a replaced process overtake its successor at a member that has not yet seen the successor's raised number.
 Recovering again instead of exiting lets two live processes stop each other in different groups.
 
-**Open.** A learner finishes without a member that is down. If dead processes left a higher claim only there, the running one exits once. No commit is lost by that.
+**A silent member.** A learner finishes without a member that is down, and a voter without such a learner. If dead processes had left a higher claim only there, the running one exited once.
 
-**Failed attempt.** Such a learner claimed 16 times its log index, which fixed that case. But a child inherits its parent's numbers. A model tester showed that
-a late fork then brought a replaced disk's large number into the child, whose healthy leader exited. That needs fewer faults than the bug, so the change was undone.
+**Failed attempt.** Such a learner claimed 16 times its log index. A model tester showed that a late fork then brought a replaced disk's large number into the child,
+whose healthy leader exited, so the change was undone. It also had no effect in a child, whose indexes start again.
+
+**Fix.** A child now [inherits the records of the split](late-fork.md). A number has a count in its low bits, and such a recovery ends with a round in which it copies the count into the bits above.
+Refusals only raise the count, so dead processes cannot pass that number without a skip of their own. Each skip follows a round that the leader or every voter has recorded, so a successor's count, and with it its skip, is higher.
+A dead process's skipped claim may still be in flight, so a lost disk also skips while its group has a learner.
+
+**Cost.** One more round, which needs the same members again after the catch-up. It needs cluster version 2, because 1.0.0 inherits the current records at a fork.
+
+**What remains.** The exit stays possible before `upgrade finalize`, and if the learner with the dead claims is removed before the successor recovers, and is added again later. It loses no commit.
+A skip in every recovery would close the second case, but then each replaced disk would need both other voters again after its catch-up.
 
 **A trusted disk must not skip.** Suppose that member M is silent, and has a claim D at or above the trusted disk's. In one run, D's process died in its recovery. In another, it
 finished with `trust-disk`, and the trusted disk is superseded. The refusal is the same in both, and M cannot tell them apart while D's later messages are delayed.
 So the trusted process must stop counting in both. It exits, and its next start recovers.
 
-**Tests.** `LearnerIncarnationTest.claimsOfDeadProcessesAtASilentMemberDoNotReplaceTheLearner` is the expected failure. The trusted disk has `SupersededDiskTest.trustedDiskExitsAtTheClaimOfADeadProcessThatASilentMemberHas`.
+**Tests.** `LearnerIncarnationTest` has the silent member, the silent learner and the late skipped claim. Its case at cluster version 1 is the expected failure. The trusted disk has `SupersededDiskTest.trustedDiskExitsAtTheClaimOfADeadProcessThatASilentMemberHas`.

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.disk.SimDisk;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -114,6 +116,24 @@ class LearnerIncarnationTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 5})
   void claimsOfDeadProcessesAtASilentMemberDoNotReplaceTheLearner(int deadProcessCount) {
+    recoverWithoutTheMemberThatHasClaims(deadProcessCount);
+
+    assertThat(learner.replacementCount).isZero();
+    cluster.commitValue();
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void claimsOfDeadProcessesReplaceTheLearnerAtTheFirstClusterVersion() {
+    cluster.clusterVersion = ClusterVersions.FIRST;
+    recoverWithoutTheMemberThatHasClaims(2);
+
+    assertThat(learner.replacementCount)
+        .as("expected failure: the silent member's higher claim stops the learner")
+        .isOne();
+  }
+
+  private void recoverWithoutTheMemberThatHasClaims(int deadProcessCount) {
     deliverAllRequests.run();
     cluster.network.partitionServers(List.of(4), List.of(1, 2));
     for (int i = 0; i < deadProcessCount; i++) {
@@ -129,10 +149,54 @@ class LearnerIncarnationTest {
     cluster.getServer(3).startProcess();
     cluster.transferLeadership(3);
     cluster.runForMs(1000);
+  }
 
-    assertThat(learner.replacementCount)
-        .as("expected failure: the silent member's higher claim stops the learner")
-        .isOne();
+  @Test
+  void claimsOfDeadProcessesAtASilentLearnerDoNotReplaceAVoter() {
+    deliverAllRequests.run();
+    RaftServer voter = cluster.getServer(3);
+    cluster.network.partitionServers(List.of(3), List.of(1, 2));
+    for (int i = 0; i < 3; i++) {
+      voter.restartWithEmptyDisk();
+      voter.getHost().createReplica(1, List.of(4));
+      cluster.runForMs(500);
+    }
+    learner.killProcess();
+    voter.restartWithEmptyDisk();
+    cluster.network.healPartitions();
+    cluster.waitUntil("the recovery", () -> voter.hasRole(Role.FOLLOWER));
+
+    learner.startProcess();
+    cluster.transferLeadership(3);
+    cluster.runForMs(1000);
+
+    assertThat(voter.replacementCount).isZero();
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void lateSkippedClaimOfADeadProcessDoesNotReplaceItsSuccessor() {
+    deliverAllRequests.run();
+    List<Envelope> lateRequests = new ArrayList<>();
+    Runnable stopWithholding =
+        cluster.network.withholdMessages(
+            lateRequests,
+            sent ->
+                sent.message() instanceof RaftMessage.RecoveryRequest request
+                    && request.sender().number() > 100);
+    cluster.getServer(3).killProcess();
+    learner.restartWithEmptyDisk();
+    cluster.waitUntil("the skipped claim", () -> !lateRequests.isEmpty());
+    learner.restartWithEmptyDisk();
+    stopWithholding.run();
+    cluster.getServer(3).startProcess();
+    cluster.waitUntil("the recovery", () -> learner.hasRole(Role.LEARNER));
+
+    lateRequests.forEach(cluster.network::deliverMessage);
+    cluster.runForMs(1000);
+
+    assertThat(learner.replacementCount).isZero();
+    cluster.awaitConvergence();
   }
 
   @Test

@@ -449,15 +449,37 @@ public final class Recovery {
     if (target != null
         && appliedState.isComplete()
         && !log.getPosition(log.getDurableIndex()).isBefore(target)) {
-      // A server that missed an accepted loss may have recorded any number of an earlier epoch.
-      long minNumber = LossEpochs.encodeVersion(hardStateStore.getTerm(), 1);
-      if (recoveryStatus.getDiskState() != DiskState.INTACT
-          && fencing.getOwnIncarnation().number() < minNumber) {
+      long minNumber = computeMinIncarnationNumber();
+      if (fencing.getOwnIncarnation().number() < minNumber) {
         claimIncarnation(minNumber);
       } else {
         transitions.finishRecovery();
       }
     }
+  }
+
+  /** Returns a number above the records of the servers that have not answered. */
+  private long computeMinIncarnationNumber() {
+    long number = fencing.getOwnIncarnation().number();
+    if (recoveryStatus.getDiskState() != DiskState.INTACT) {
+      // A server that missed an accepted loss may have recorded any number of an earlier epoch.
+      number = Math.max(number, LossEpochs.encodeVersion(hardStateStore.getTerm(), 1));
+    }
+    return mayHaveUnknownPredecessor() ? IncarnationNumbers.skipUnconfirmedClaims(number) : number;
+  }
+
+  /**
+   * Only a group with a learner lets a recovery finish without a member. That member may have the
+   * claims of dead processes, and another disk's skipped claim may be in flight. Release 1.0.0
+   * would copy a skipped number into a late fork. See journal/claim-numbers.md.
+   */
+  private boolean mayHaveUnknownPredecessor() {
+    return !log.getMembership().learners().isEmpty()
+        && !isDiskTrusted
+        && !recoveryStatus.hasOnlyMissedFork()
+        && context.getClusterVersion() >= ClusterVersions.SECOND
+        && (hardStateStore.getHardState().hasLostData()
+            || !poll.listUnresponsiveMembers().isEmpty());
   }
 
   private void requestCatchUp() {
