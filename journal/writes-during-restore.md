@@ -38,3 +38,6 @@ A key whose TTL is within the restore's age may have expired, so its deletion be
 
 Tests: `RestoreProcessTest.writeAfterTheComparisonFailsTheRestore`, `resumeDoesNotWriteALoadedKeyAgain`, `deleteOfAKeyThatIsNotLoadedIsKeptByARunAndItsResumption`,
 `checks/bugs/outcomes/restore-misses-writes.py`, `checks/bugs/outcomes/resume-restores-deleted-key.py`.
+
+A thread that waits for a locked batch first did so after taking its next range, which then stayed unloaded. That made `RestoreProcessTest` time out now and then.
+It now waits before it takes a range (`lockedKeyDelaysNoOtherRange`).

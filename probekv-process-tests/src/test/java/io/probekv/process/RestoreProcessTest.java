@@ -223,6 +223,23 @@ final class RestoreProcessTest {
   }
 
   @Test
+  void lockedKeyDelaysNoOtherRange() {
+    CompletableFuture<CommandResult> restore;
+    try (Transaction blocker = client.beginTransaction()) {
+      blocker.getForUpdate(LAST_KEY);
+      restore = CompletableFuture.supplyAsync(RestoreProcessTest::runRestore);
+      await()
+          .atMost(Duration.ofSeconds(25))
+          .until(
+              () ->
+                  KEYS.stream()
+                      .filter(key -> key.getSlot() >> 8 != LAST_KEY.getSlot() >> 8)
+                      .allMatch(key -> readBalance(key) == 100));
+    }
+    restore.join().assertExitCode(0);
+  }
+
+  @Test
   void resumeDoesNotWriteALoadedKeyAgain() throws Exception {
     Path file = takeBackupWith("deleted.backup", createPut(SHORT_LIVED_KEY, 4 * SHORT_TTL_MS));
     killRestoreAfterFirstBatch(file);

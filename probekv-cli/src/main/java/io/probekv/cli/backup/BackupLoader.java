@@ -90,6 +90,8 @@ final class BackupLoader {
       pacer.awaitCapacity(endSlot, sizeBytes);
       pendingBatches.add(new PendingBatch(batch, commitBatch(batch, progressKey, endProgress)));
     }
+    // Otherwise the thread would take its next range, and then wait for a batch of this one.
+    awaitBatches(MAX_PENDING_BATCHES - 1);
     progress.recordFinishedRange();
   }
 
