@@ -44,6 +44,7 @@ other server of that quorum is silent, wall clocks decide (`OpenSnapshotBugsTest
 A model tester found three faults in the wait. A dead learner counted as a quorum beside a sole voter, or together with the voter of its own zone (`StartupReadingsTest`).
 Leaders kept logging cutoffs with frozen timestamps, so a restore took the wait for downtime, and its TTLs were
 too long by as much. They now log none until the clock is set (`ClockWaitTtlTest`). And a refused `trust-disk` ended the wait too.
+The messages that await the time are now bounded in bytes, since the wait can be long.
 
 ## A timestamp that is far ahead
 

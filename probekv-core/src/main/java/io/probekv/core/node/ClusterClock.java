@@ -38,6 +38,7 @@ final class ClusterClock {
   private static final long MAX_UNSAVED_MICROS = 1_000_000;
 
   private static final int MAX_DEFERRED_MESSAGES = 1024;
+  private static final long MAX_DEFERRED_BYTES = 16 << 20;
   private static final long NO_OFFSET = Long.MIN_VALUE / 2;
 
   private final Loop loop;
@@ -61,6 +62,7 @@ final class ClusterClock {
 
   private long offsetMicros = NO_OFFSET;
   private int exchangeCount;
+  private long deferredBytes;
 
   // The state of startupReadings at the last tick. A scan of the map for each reading is too slow.
   private volatile List<Integer> silentIds = List.of();
@@ -111,8 +113,9 @@ final class ClusterClock {
   }
 
   /** Runs {@code delivery} once the clock is set. Beyond the queue's bound, its message is lost. */
-  void deferDelivery(Runnable delivery) {
-    if (deferredDeliveries.size() < MAX_DEFERRED_MESSAGES) {
+  void deferDelivery(long sizeBytes, Runnable delivery) {
+    if (deferredDeliveries.size() < MAX_DEFERRED_MESSAGES && deferredBytes < MAX_DEFERRED_BYTES) {
+      deferredBytes += sizeBytes;
       deferredDeliveries.add(delivery);
     }
   }

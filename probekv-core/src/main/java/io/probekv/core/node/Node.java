@@ -1,5 +1,6 @@
 package io.probekv.core.node;
 
+import io.probekv.core.flow.Costs;
 import io.probekv.core.placement.agent.Placement;
 import io.probekv.core.placement.group.PlacementCopyEditor;
 import io.probekv.core.placement.map.MembershipRules;
@@ -235,7 +236,8 @@ public final class Node {
     }
     if (message instanceof ShardMessage toShard) {
       if (!clock.isSet()) {
-        clock.deferDelivery(() -> shardHost.handleMessage(from, toShard));
+        clock.deferDelivery(
+            Costs.estimateMessage(toShard), () -> shardHost.handleMessage(from, toShard));
       } else {
         shardHost.handleMessage(from, toShard);
       }

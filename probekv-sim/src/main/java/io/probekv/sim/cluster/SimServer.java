@@ -155,12 +155,12 @@ public final class SimServer {
     return clockSkewMs;
   }
 
-  /** Makes the wall clock jump. The skew outlives a restart. */
   /** Deletes the saved time of a stopped server, which a wipe of its {@link SimDisk} keeps. */
   public void deleteSavedTime() {
     clockStore = new SimClockStore();
   }
 
+  /** Makes the wall clock jump. The skew outlives a restart. */
   public void setClockSkewMs(long skewMs) {
     clockSkewMs = skewMs;
     getProcess().setClockSkewMs(skewMs);

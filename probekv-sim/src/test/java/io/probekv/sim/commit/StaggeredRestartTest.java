@@ -3,14 +3,19 @@ package io.probekv.sim.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.PlacementMessage.ClockReading;
+import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.cluster.SimTransaction;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -126,6 +131,28 @@ final class StaggeredRestartTest extends TwoShardFixture {
     simulator.runForMs(500);
 
     assertThat(coordinator.getNode(0).describeClockWait()).isNotEmpty();
+  }
+
+  @Test
+  void messagesThatAwaitTheTimeAreBoundedInBytes() {
+    lateServers.forEach(SimServer::kill);
+    startServers(earlyServers, 0);
+    List<Key> keys = Collections.nCopies(1000, Key.of("{" + secondKey + "}" + "k".repeat(4000)));
+    for (int index = 1; index <= 20; index++) {
+      TxnId txnId = new TxnId(observer.getId(), 0, 1, index);
+      var read =
+          new ShardMessage.ReadSnapshot(
+              1, txnId, 1, ShardMessage.SnapshotMode.READ_LATEST, 0, keys);
+      network.deliverMessage(new Envelope(observer.getId(), coordinator.getId(), read));
+    }
+    simulator.runForMs(500);
+    List<Envelope> redirects =
+        network.recordMessages(sent -> sent.message() instanceof CoordinatorMessage.Redirect);
+
+    trustDisk(coordinator);
+    simulator.runForMs(500);
+
+    assertThat(redirects).hasSizeBetween(1, 4);
   }
 
   private void startServers(List<SimServer> servers, long skewMs) {
