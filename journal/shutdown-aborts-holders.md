@@ -17,6 +17,9 @@ the other awaited. A shutdown now admits lock holders for 500 ms.
 That only moved the cycle to 500 ms, as a fourth model tester showed with transfers that first lock another server's key. The loops now share the set of
 transactions that a drain awaits, and admit those until the end. Other holders are still deferred after 500 ms, because the next leader lets them keep their locks.
 
+That was a regression where one loop's drain starts much later than another's: the earlier drain admitted a holder just before its timeout. The loops now share the
+awaiting drain's deadline too, and a drain admits the holder only if that leaves it more time than a deferral would.
+
 **Cost.** With a slow holder, a stop takes up to 4.5 s longer, during which new transactions must use other coordinators.
 In the last second, new locks on that shard wait.
 

@@ -7,7 +7,6 @@ import io.probekv.protocol.cluster.ClusterMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
@@ -22,7 +21,7 @@ public final class ServerContext {
   final boolean isBootstrapping;
   final Consumer<ClusterMap> mapListener;
   final LocalReplicas localReplicas = new LocalReplicas();
-  final Set<TxnId> shutdownHolders = ConcurrentHashMap.newKeySet();
+  final Map<TxnId, Long> shutdownHolders = new ConcurrentHashMap<>();
   private final Map<Integer, Node> nodesByLoop = new HashMap<>();
 
   /** Creates the context of a process that does not save the cluster's time. */

@@ -34,8 +34,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -62,7 +62,7 @@ public final class ShardHost {
       long cacheBytes,
       StripeSettings stripeSettings,
       FlowSettings flow,
-      Set<TxnId> shutdownHolders) {
+      Map<TxnId, Long> shutdownHolders) {
     cache = new VersionCache(cacheBytes);
     KeyLoader keyLoader = new KeyLoader(store, cache, loop.getMeters(), loop::getMonotonicMicros);
     this.environment =

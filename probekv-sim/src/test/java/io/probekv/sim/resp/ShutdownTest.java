@@ -83,11 +83,7 @@ class ShutdownTest {
   /** Each of two drains awaits a transfer, which then needs a lock of the other shard. */
   @Test
   void holderThatAnotherDrainAwaitsIsAdmittedUntilTheEnd() {
-    int serverId =
-        IntStream.rangeClosed(1, SimRespCluster.SERVER_COUNT)
-            .filter(id -> listLedShardIds(id).size() > 1)
-            .findFirst()
-            .orElseThrow();
+    int serverId = findLeaderOfTwoShards();
     Client payer = resp.connect(serverId % SimRespCluster.SERVER_COUNT + 1, 0);
     List<Integer> shardIds = listLedShardIds(serverId);
     List<String> earlierTokens = beginOnShards(payer, shardIds, "earlier");
@@ -102,6 +98,36 @@ class ShutdownTest {
         .isEqualTo("[nil]");
     assertThat(payer.runCommand("TXN.COMMIT " + tokens.get(0) + " SET " + payee + " 1"))
         .isEqualTo("+OK");
+  }
+
+  /** The second loop's drain starts 700 ms later, so the first one's next leader is in time. */
+  @Test
+  void holderThatAMuchLaterDrainAwaitsIsLeftToTheNextLeader() {
+    int serverId = findLeaderOfTwoShards();
+    Client payer = resp.connect(serverId % SimRespCluster.SERVER_COUNT + 1, 0);
+    List<Integer> shardIds = listLedShardIds(serverId);
+    List<String> earlierTokens = beginOnShards(payer, shardIds, "earlier");
+    startHandover(serverId);
+    resp.simulator.runForMs(100);
+    beginOnShards(payer, shardIds, "abandoned");
+    payer.runCommand("TXN.ROLLBACK " + earlierTokens.get(0));
+    resp.simulator.runForMs(700);
+    String token = beginOnShards(payer, shardIds.subList(1, 2), "payer").get(0);
+    payer.runCommand("TXN.ROLLBACK " + earlierTokens.get(1));
+    resp.simulator.runForMs(200);
+
+    Key payee = resp.cluster.findKey(shardIds.get(0), "payee");
+    payer.runCommand("TXN.GETFORUPDATE " + token + " " + payee);
+    resp.simulator.runForMs(200);
+
+    assertThat(payer.runCommand("TXN.COMMIT " + token + " SET " + payee + " 1")).isEqualTo("+OK");
+  }
+
+  private int findLeaderOfTwoShards() {
+    return IntStream.rangeClosed(1, SimRespCluster.SERVER_COUNT)
+        .filter(id -> listLedShardIds(id).size() > 1)
+        .findFirst()
+        .orElseThrow();
   }
 
   private List<Integer> listLedShardIds(int serverId) {

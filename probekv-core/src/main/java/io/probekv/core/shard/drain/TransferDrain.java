@@ -26,8 +26,6 @@ public final class TransferDrain {
 
   /**
    * A holder that is admitted later could lose its lock, which the next leader would let it keep.
-   * One that another drain of this server awaits is always admitted, since a deferral would abort
-   * it.
    */
   private static final long SHUTDOWN_ADMISSION_MS = SHUTDOWN_TIMEOUT_MS / 2;
 
@@ -58,8 +56,7 @@ public final class TransferDrain {
     return message instanceof ShardMessage.Acquire acquire
         && registry.findTransaction(acquire.txnId()) == null
         && (acquire.options().first()
-            || (getElapsedMs() >= admissionMs
-                && !context.environment.shutdownHolders.contains(acquire.txnId())));
+            || (getElapsedMs() >= admissionMs && !gainsTimeByAdmission(acquire.txnId())));
   }
 
   /** Runs {@code onDrained} now or later, unless the leadership ends first. */
@@ -73,7 +70,9 @@ public final class TransferDrain {
             .map(ShardTransaction::getTxnId)
             .toList();
     if (isShutdown) {
-      context.environment.shutdownHolders.addAll(awaitedIds);
+      awaitedIds.forEach(
+          txnId ->
+              context.environment.shutdownHolders.merge(txnId, startMs + timeoutMs, Math::min));
     }
     if (getElapsedMs() < timeoutMs && !awaitedIds.isEmpty()) {
       context.loop.schedule(1, this::pollTransactions);
@@ -81,6 +80,16 @@ public final class TransferDrain {
       context.log.flushCommands();
       onDrained.run();
     }
+  }
+
+  /**
+   * A transaction that another drain awaits must finish by that one's deadline. An admission leaves
+   * it the time until this drain's deadline, and a deferral the time after that.
+   */
+  private boolean gainsTimeByAdmission(TxnId txnId) {
+    Long otherDeadlineMs = context.environment.shutdownHolders.get(txnId);
+    return otherDeadlineMs != null
+        && timeoutMs - getElapsedMs() >= otherDeadlineMs - (startMs + timeoutMs);
   }
 
   private boolean isAwaited(ShardTransaction transaction) {

@@ -21,7 +21,7 @@ import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +43,10 @@ public final class ShardEnvironment {
   final FeedReadQueue feedReads = new FeedReadQueue();
   public final PendingReads pendingReads;
 
-  /** The transactions that a shutdown's drain has awaited on any loop. All loops share the set. */
-  public final Set<TxnId> shutdownHolders;
+  /**
+   * The deadline of the shutdown's first drain that awaits each transaction. All loops share it.
+   */
+  public final Map<TxnId, Long> shutdownHolders;
 
   private int replicaCount = 1;
 
@@ -57,7 +59,7 @@ public final class ShardEnvironment {
       IntSupplier clusterVersion,
       StripeSettings stripeSettings,
       FlowSettings flow,
-      Set<TxnId> shutdownHolders) {
+      Map<TxnId, Long> shutdownHolders) {
     this.shutdownHolders = shutdownHolders;
     this.flow = flow;
     this.stripeSettings = stripeSettings;
