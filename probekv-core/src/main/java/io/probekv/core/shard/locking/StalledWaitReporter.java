@@ -79,6 +79,7 @@ final class StalledWaitReporter {
     batchesByIncarnation.remove(txnId.incarnation());
     List<CoordinatorMessage.OwnerStatus> owners =
         batch.stream()
+            .distinct()
             .filter(ShardTransaction::hasWaiters)
             .map(next -> new CoordinatorMessage.OwnerStatus(next.getTxnId(), next.listWaitIds()))
             .toList();
