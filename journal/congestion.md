@@ -125,3 +125,10 @@ It gains nothing, and reporting more of the queue makes Dense shed more. Any cur
 - RESP clients and older Java clients have no throttle.
 
 A second curve that passes the old test, with 8 ms a second from 4 s on, was committed without a measurement, and undone for this reason.
+
+## Single failures of `simulate recovery`
+
+Seeds 22 and 25 each missed the limit of 1.25 times the earlier p99 on some commits, and passed on others. A trace of seed 22, at 1.27, shows no lasting congestion: no payment fails, and the median is unchanged.
+Settlements move one second's p99 between 175 and 440 ms even before the cut. The eight leaderships that return to the healed zone fall into the measured 15 s, and two of those seconds have 524 and 610 ms.
+
+Without any disturbance, 12 seeds give ratios from 0.82 to 1.14. With theirs, seeds 20 to 43 then gave 0.82 to 1.19, and all passed. Neither the limit nor the product was changed for this.

@@ -35,3 +35,24 @@ The slow run was not profiled. In two others, the longest delay followed the hol
 That cut the loops' samples from 1,726 to 650. Queueing such a commit still stops a cold server once: for 0.75 s with the whole cluster on four CPUs, and 3 s on two.
 
 **Tests.** `LargeWaitTest`; checks/bugs/client/pending-reads-block-loops.py.
+
+## Many transactions with parallel reads
+
+A model tester then started 250 parallel reads in each of 600 transactions, behind one holder. Coordinators stopped replying, and the holder lost its locks. That was worse than
+before, because the pair limit no longer shed them after one late period.
+
+**Cause.** The limit of 256 was for one transaction, so 150,000 calls were queued, checked in every tick, and reported. One report listed a transaction's calls once for each of them.
+
+**Fix.** A transaction always runs 8 requests. A loop runs 2,048 further ones in total. The rest are intents, and large announcements now share one rate for each loop, with at most 1.1 s between renewals.
+
+**Result.** The longest `SET` fell from 2.3 s to between 0.3 and 0.5 s in four runs. In the one with a profiler, the holder still lost its locks, after its leader was marked slow.
+
+**Cost.** While a loop is at that limit, parallel reads take a round trip for each 8.
+
+**Test.** `LargeWaitTest.parallelReadsOfManyTransactionsShareTheLimitsOfTheirCoordinator`.
+
+## Open: queueing a large commit
+
+The same tester showed that the one turn which queues 90,000 writes can outlast the election timeout on a cold JVM. Every unprepared transaction on that loop's shards then gets `UNAVAILABLE`.
+A fix must queue a call in slices, or only for one key of each holder. Both change what the grant order and the detector assume of a queued commit, and neither was tried.
+checks/bugs/deadlock/large-wait-drops-holder.py is the expected failure.

@@ -480,3 +480,9 @@ The interference runs had servers on 6 vCPUs and one generator on 2. The two rea
   the audit, probably while the generator waited for the load's queued transactions. Those took up to 58 s in `c272b4d`. The last two
   seconds of each run had a p99 of 700 and 13, 12 and 12, and 17 and 111 ms.
 - Not run: `scans_after_deletes`, `ttl_after_deletes`, payments alone, and the other loads at their normal size.
+
+## `large_locks=10` without a time limit
+
+Two later runs, with three CPUs for the servers and one for the generator, ended after 63 and 80 s and passed their audits. After the measured 12 s, the generator of the second took 47 s to finish its
+queued transactions, nearly all with `OVERLOADED`. Its own payments stalled for up to 5 s. In the other run, 6,193 `SET`s of a separate process all succeeded within 0.84 s, so the generator's
+one CPU is the likely cause.

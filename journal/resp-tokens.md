@@ -22,7 +22,8 @@ buffer, the sticky error state, the age inherited by the connection, and `Client
 The token contains the attempt's age, so `RETRY` needs no lookup and survives the owner. A forged age only changes
 the choice of victim, which the Java client can do too. Signing ages would not prevent that. A retry keeps its age for any time and may run
 other operations, so a server cannot tell it from a new transaction with an old attempt's genuine age. Refusing reuse or old ages
-would take the age from real retries. `OpenLockBugsTest` shows the effect.
+would take the age from real retries. Signed ages for a single use fail too: a client can collect them by aborting transactions, and its
+messages are then the same as those of a client that retries late. `OpenLockBugsTest` shows the effect.
 
 Forwarding uses the lossy peer messages. Since every step is idempotent, the origin just repeats its request. A close
 notice can be lost, or the origin killed, so the owner also polls the connection of each open transaction.

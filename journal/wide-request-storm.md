@@ -49,6 +49,10 @@ the coordinator aborts it unless it has retracted them. Earlier coordinators ign
 whose turns take 700 ms outlasts 2 s under any protocol without false aborts, unless every wait is aborted by a timeout below that.
 Nothing was done for loops that are only slow.
 
+Shorter turns do have a remedy, at a cost. Under wait-die, a shard refuses a lock holder that has waited 1 s for an older one. Every cycle has such an edge, and no message is needed.
+It was rejected on paper. Applied always, it aborts chains without a cycle, and makes the lock timeout meaningless. Applied on saturated loops, it misses a cycle whose
+edge to an older holder is on a healthy one, and aborts half of a ring of 10,000, which saturates a loop by itself and should have one victim.
+
 ## Cycles through a queue's order
 
 With `--large`, the oracle now checks these too. In 2 of 120 seeds, both on 50 ms links, one lasted over 2 s, up to 4.2 s. In the
@@ -67,3 +71,10 @@ Of the first 20 `--large` seeds with 50 ms links, shared locks and mostly parall
 fell from 2,400 to 1,600 ms, and the longest cycle of holders rose from 1,320 to 1,760 ms. The changes were not measured separately. `LockTableTest`
 has their cases. An age still moves one edge a period, so a long enough chain stays out of order for over 2 s. None of its members is deadlocked.
 One of the 120 seeds still fails, with seven members and 2,080 ms. `OpenLockBugsTest` scripts such a chain.
+
+A shard that passes a fallen age on in its next tick, instead of its next period, did not help. In 21 `--large` seeds with 50 ms links, shared locks and parallel requests, the median of the
+longest cycles stayed at 800 ms, the maximum rose from 2,000 to 2,560 ms, and there were 31% more victims. It was dropped.
+
+No protocol can promise that such a chain ends without a victim. The holder may release the lock just after the chain's last edge has formed on another server. The lock's shard then cannot
+tell which of its two waiters the other one waits for. Delaying the handover only moves that moment. The chain is no deadlock while the holder runs, and
+from the handover on it is an ordinary cycle, which the same seeds break within 1,380 ms.
