@@ -34,6 +34,11 @@ The counter then has what the home value took, or the survivor's total if that i
 The conversion happens at each read and add, because stripes have no index, and a scan of the shard would delay its resumption. An add has the epoch of
 its prepare, so replicas agree in whichever order they apply outcomes. Converted credits do not fund the home value. The first debit that needs them moves them.
 
+**Open.** A model tester showed that two accepted losses can still drop credits. If the first took credits from a stripe that had moved them, the home value's moved sum
+stays ahead by that amount, until a put, an uncovered debit or the last merge. A later loss on the home shard then hides up to that amount. Correcting the sum at the next
+funding or read would not close this, because the lost move can be that correction. The home leader would have to rewrite its counters after every loss on any shard, which was not tried.
+`OpenStripeBugsTest` shows it.
+
 **Limit.** A stripe from before `upgrade finalize` has no epoch until its first move, so a loss of that move still counts twice.
 
 **Tests.** `StripeLossTest`, `ShardDataTest.readHasTheMovesOfItsTimestampWhenTheyApplyOutOfOrder`, `UnfinalizedStripeTest`, and the script above, which also empties the stripes with a put.

@@ -7,7 +7,9 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
+import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.cluster.SimTransaction;
+import java.util.List;
 
 /** Stripes the second key, whose home is shard 2, onto shard 1. */
 abstract class StripeLossFixture extends LostDiskFixture {
@@ -57,5 +59,25 @@ abstract class StripeLossFixture extends LostDiskFixture {
     var request = new CoordinatorMessage.Restripe(0, secondKey, currentCount, targetCount);
     network.deliverMessage(new Envelope(coordinator.getId(), coordinator.getId(), request));
     simulator.runForMs(200);
+  }
+
+  SimServer stopStripeFollower() {
+    simulator.runForMs(500);
+    SimServer follower = listFollowers(1).get(0);
+    follower.kill();
+    return follower;
+  }
+
+  void loseStripeShardExcept(SimServer survivor) {
+    destroyDisks(
+        cluster.getServers().stream()
+            .filter(server -> server != survivor && server.findShard(1) != null)
+            .toList());
+    acceptLoss(1);
+  }
+
+  void loseHomeShardExceptObserver() {
+    destroyDisks(List.of(getLeader(2), coordinator));
+    acceptLoss(2);
   }
 }

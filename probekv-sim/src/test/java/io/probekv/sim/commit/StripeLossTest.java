@@ -119,21 +119,6 @@ final class StripeLossTest extends StripeLossFixture {
     assertBalance(10);
   }
 
-  private SimServer stopStripeFollower() {
-    simulator.runForMs(500);
-    SimServer follower = listFollowers(1).get(0);
-    follower.kill();
-    return follower;
-  }
-
-  private void loseStripeShardExcept(SimServer survivor) {
-    destroyDisks(
-        cluster.getServers().stream()
-            .filter(server -> server != survivor && server.findShard(1) != null)
-            .toList());
-    acceptLoss(1);
-  }
-
   /** Locking reads, snapshot reads and scans each get the stripes in their own way. */
   private void assertBalance(long balance) {
     String expected = Long.toString(balance);
@@ -156,11 +141,6 @@ final class StripeLossTest extends StripeLossFixture {
         .filteredOn(entry -> entry.key().equals(secondKey))
         .singleElement()
         .satisfies(entry -> assertThat(entry.value()).asString().isEqualTo(expected));
-  }
-
-  private void loseHomeShardExceptObserver() {
-    destroyDisks(List.of(getLeader(2), coordinator));
-    acceptLoss(2);
   }
 
   private void assertCounterAcceptsWrites(long balance) {

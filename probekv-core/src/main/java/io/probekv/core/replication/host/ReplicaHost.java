@@ -255,11 +255,22 @@ public final class ReplicaHost {
     return replica == null ? null : replica.getStatus();
   }
 
-  /** Returns the status of every replica, by group id. */
+  /** Returns the status of every replica whose group is known to exist, by group id. */
   public List<ReplicaStatus> getStatuses() {
     return table.getReplicas().stream()
         .map(Replica::getStatus)
+        .filter(this::isGroupKnown)
         .sorted(Comparator.comparingInt(ReplicaStatus::groupId))
         .toList();
+  }
+
+  /**
+   * A message creates an empty replica even if every disk that had its group is then lost. That
+   * replica never recovers, and must not keep the server unready.
+   */
+  private boolean isGroupKnown(ReplicaStatus status) {
+    return !status.membership().voters().isEmpty()
+        || context.listener.findKnownGroup(status.groupId()) != null
+        || hasFoundRemoteState(status.groupId());
   }
 }
