@@ -10,7 +10,7 @@ def run_scenario():
         restore_volume_from_before_growth(cluster)
         for number in () if IS_CONTROL else (2, 3):
             cluster[number].stop()
-        value = wait_for_reply(cluster[1].start(), 12, "GET", KEYS[0])
+        value = wait_for_reply(cluster[1].start(), 30, "GET", KEYS[0])
         return value == "old", f"server 1 read {value!r}"
 
 

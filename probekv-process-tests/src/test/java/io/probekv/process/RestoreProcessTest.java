@@ -187,13 +187,16 @@ final class RestoreProcessTest {
             createPut(SHORT_LIVED_KEY, SHORT_TTL_MS));
     killRestoreAfterFirstBatch(file);
     await().until(() -> client.get(SHORT_LIVED_KEY.toString()) == null);
+    client.write(List.of(new Write.Delete(EXPIRING_KEY)));
+    client.write(List.of(createPut(EXPIRING_KEY, TTL_MS)));
+    // With the cursor, a delete in the feed would cause every later refusal, whatever the TTL.
+    assertUndoneDeleteRefusedAndDeleteCursor(file);
     for (Write write : listExpiringKeyChanges()) {
       client.write(List.of(write));
       assertThat(runCommand("restore", "--resume", file.toString()).assertExitCode(1).errors())
           .contains("since the restore started");
     }
     client.write(List.of(createPut(EXPIRING_KEY, TTL_MS)));
-    assertUndoneDeleteRefusedAndDeleteCursor(file);
     runCommand("restore", "--resume", file.toString()).assertExitCode(0);
     assertThat(scanEntries())
         .extracting(ScanEntry::key)

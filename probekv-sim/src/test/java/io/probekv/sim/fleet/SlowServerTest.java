@@ -44,8 +44,14 @@ class SlowServerTest {
     // Two long pauses of the machines in a window set its p99, so they must not depend on traffic.
     options.hasFixedPauses = true;
     SimFleet fleet = new SimFleet(options, UNIFORM_ACCOUNTS, Map.of());
-    assertTailLatencyRecovers(fleet, List.of(fleet.getServer(2)));
+    double recoveredMs = assertTailLatencyRecovers(fleet, List.of(fleet.getServer(2)));
     FleetAudit.stopAndAudit(fleet);
+
+    // Pauses in the first window raise that limit. The control has those of the measured window.
+    SimFleet control = new SimFleet(options, UNIFORM_ACCOUNTS, Map.of());
+    control.setPaymentRate(1200);
+    control.runForMs(15_000);
+    assertThat(recoveredMs).isLessThan(1.25 * measureP99Ms(control));
   }
 
   @Test
@@ -141,13 +147,20 @@ class SlowServerTest {
     FleetAudit.stopAndAudit(fleet);
   }
 
-  private static void assertTailLatencyRecovers(SimFleet fleet, List<FleetServer> delayedServers) {
+  /** Returns the p99 from 10 to 15 s after the start of the delay. */
+  private static double assertTailLatencyRecovers(
+      SimFleet fleet, List<FleetServer> delayedServers) {
     fleet.setPaymentRate(1200);
-    double normalMs = fleet.runForMs(5_000).getPercentileMs(ClientResults.PAYMENT, 99);
+    double normalMs = measureP99Ms(fleet);
     FleetFault.DELAY.applyTo(fleet, delayedServers);
     fleet.runForMs(10_000);
-    assertThat(fleet.runForMs(5_000).getPercentileMs(ClientResults.PAYMENT, 99))
-        .isLessThan(1.25 * normalMs);
+    double recoveredMs = measureP99Ms(fleet);
+    assertThat(recoveredMs).isLessThan(1.25 * normalMs);
+    return recoveredMs;
+  }
+
+  private static double measureP99Ms(SimFleet fleet) {
+    return fleet.runForMs(5_000).getPercentileMs(ClientResults.PAYMENT, 99);
   }
 
   private static SimFleet startFleet(int serverCount, Accounts accounts, int paymentsPerSecond) {
