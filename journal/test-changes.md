@@ -4,6 +4,34 @@ A fault test may only be replaced by one as strict. The verdicts below are model
 of the changes under review, other than the restorations. Where a verdict was in doubt, the old assertion was run against the new code. Changes that
 only follow a signature are left out.
 
+## From `86f225b3` to `f3fb00b5`, and three earlier commits
+
+Rows without a measurement or a run were only read.
+
+| Test | Verdict | Note |
+|---|---|---|
+| `SlowServerTest`: the delayed server | **Weaker, and restored**; the old test was wrong | See below. |
+| `RestoreProcessTest`: changed TTLs | **Weaker, and restored**; the old test was wrong to resume after a delete | Its first delete stayed in the feed, and caused every later refusal. With a planted fault that accepts longer TTLs, it passed, and now fails. `resumeDoesNotWriteALoadedKeyAgain` covers expiry with a cursor. |
+| `old-volume-of-sole-seed.py` | **Weaker, and restored** | It waits 30 s for the stale read again, instead of 12 s, and holds. |
+| `slow-clock-reorders-commits.py` | Stricter; the old script required the unsafe commit | One shard now stops 25 s earlier, and no right clock returns. It shows its bug on `86f225b3`, and holds now. |
+| `WallClockTest`, `StaggeredRestartTest` | As strict, for [a changed rule](time-goes-back-after-restart.md) | Two cases end the new wait with `trust-disk`, and keep their assertions. A read that could fail must now succeed. |
+| `PairLimitTest` | As strict; the old test required [a bug](wide-request-storm.md) | One pause must refuse nothing, and three must refuse the same requests as before. |
+| `paused-coordinator-renews-window.py` | Deleted, and left so | It holds, in 244 s on a busy machine, and its set-up fails if a resend is 1 s late. `PausedPaymentTest` has its case. |
+| `check_execute_during_pause` | Stricter | It pauses the server with the most leaderships. The first server could have none. |
+| `InputBacklogTest` | Stricter | The age must include the pause. |
+| `OpenCommitBugsTest`, `LearnerIncarnationTest` | As strict | Each deleted case has its scenario in `StripeLossTest`, with the right result. The learner's expected failure remains for cluster version 1. |
+| `ExecOutcomeTest`, `TokenScanTest`, `SnapshotReadFaultTest` | As strict | Two expected failures moved to `OpenRespBugsTest`, with controls. A record moved to the shard where its read can overtake the commit. The 20,003 reads have distinct ids. |
+| `GrowingGroupTest`, `StaleMembershipTest`, `grow_to_three_voters` | As strict | The stopped voter still misses the promotion. The two scripts now await a new log line, so they cannot run on earlier builds. |
+| `RequestCycleChecker` | As strict; [the edge was false](deadlock-oracle.md#a-false-edge-of-the-request-graph) | A prepare with a lost lock is refused before it queues. |
+| `SchemaTest` | Exempts three named additions | They are in the physical writes of striped counters, which no reply contains. |
+| `merge-loses-stripe-credits.py`, the two `*-undoes-early-delete.py` | Stricter | One adds a write, and two require the key to stay deleted. |
+| `ReaderBacklogTest` in `cde331a8`, `RoundTripBaselinesTest` in `84f58995` | Earlier versions again | Both follow an undone product change. The first lost its shorter lock timeout, which the table below calls weaker. |
+
+`SlowServerTest` failed with a p99 of 53.2 ms, after 35.3 ms before the delay. Seeds 1 to 12 show no regression: the mean p99 after the delay was 40.6 ms
+on `86f225b3` and 39.0 ms on `f3fb00b5`, where one and two seeds failed. Without the delay it was 36.8 ms. But the replacement's fixed pauses raised
+the first window to 42.8 ms, and so the limit from 44 to 53.5 ms. The test now also compares with the same window of a run without the delay,
+which has the same pauses. That limit is 43 ms. In seeds 1 to 6, the ratio to that run is 1.00 to 1.14.
+
 ## From `575246bb` to `16841652`
 
 A model reviewer read the changed lines of the tests, `checks/` and the simulator. Changes after `318fdc29` were only read.
