@@ -54,6 +54,9 @@ caller's age also precedes all its attempts. Its deadline is now 5 minutes after
 lives until then. A refusal carries the current time as its age, for the caller's next call. Refusing the first attempt on each connection was rejected:
 nothing shows that the second was sent after the refusal.
 
+A model tester then got `LOCK_TIMEOUT` for a committed payment, because its record had less than those 5 minutes left and was ignored. That reply is now
+`OUTCOME_UNKNOWN`. The record is also read after a failed lock wait if it has no TTL, since a 1.0.0 client reports its last attempt's error.
+
 `PauseMonitor` alone was rejected for old clients, because it sees neither a delay in the network nor a late retry.
 
 **A delay in the network.** A client that gives up closes its connection, so a delayed `TXN.EXEC` is followed by the connection's end, within a

@@ -16,6 +16,7 @@ import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -102,9 +103,7 @@ final class Execution {
         null);
   }
 
-  /**
-   * Reads the record without a lock, while it cannot have expired yet. A retry would be too late.
-   */
+  /** Reads the record without a lock. A retry could be blocked again, or follow its expiry. */
   private void reportStoredOutcomeOr(Reply.Failure failure) {
     Key key = request.idempotencyKey();
     TxnOptions options =
@@ -115,10 +114,16 @@ final class Execution {
     submitStep(
         new TxnRequest.Get(List.of(key), options.timeoutMs()),
         reply -> {
-          if (reply instanceof TxnReply.Values stored
-              && outlivesEarlierAttempts(stored.getTtlMs(0))) {
-            byte[] value = stored.values().get(0);
-            sendReply(value == null ? failure : decodeOutcome(value, stored.getKind(0)));
+          if (!(reply instanceof TxnReply.Values stored) || stored.values().get(0) == null) {
+            sendReply(failure);
+          } else if (outlivesEarlierAttempts(stored.getTtlMs(0))) {
+            sendReply(
+                decodeOutcome(Objects.requireNonNull(stored.values().get(0)), stored.getKind(0)));
+          } else if (ImplicitWindows.isWindowMissing(request)) {
+            // Its client would report the failure, although another copy has an outcome.
+            sendReply(
+                new Reply.Failure(
+                    ErrorCode.OUTCOME_UNKNOWN, failure.message(), failure.age(), null));
           } else {
             sendReply(failure);
           }
@@ -173,7 +178,7 @@ final class Execution {
               sendReply(read);
             }
           });
-    } else if (deadlineTimestamp == 0 || !(reply instanceof Reply.Failure failure)) {
+    } else if (!(reply instanceof Reply.Failure failure)) {
       sendReply(reply);
     } else if (failure.code() == ErrorCode.TXN_TIMEOUT && getRemainingMs() <= 0) {
       reportStoredOutcomeOr(createDeadlineFailure());

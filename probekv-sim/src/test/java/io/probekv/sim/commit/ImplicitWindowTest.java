@@ -71,6 +71,25 @@ final class ImplicitWindowTest extends TwoShardFixture {
     assertThat(sendAttempt(coordinator, failure.age(), true, 5_000)).isEqualTo(OK);
   }
 
+  @Test
+  void blockedRepeatWithALaterAgeDoesNotReportThatNothingCommitted() {
+    assertThat(sendAttempt(coordinator, 0, false, 120_000)).isEqualTo(OK);
+    long callerAge = ((Reply.Failure) sendAttempt(coordinator, 0, true, 120_000)).age() | 1;
+    awaitValues(beginTransaction(observer).readForUpdate(firstKey));
+
+    Reply.Failure failure = (Reply.Failure) sendAttempt(coordinator, callerAge, true, 120_000);
+
+    assertThat(failure.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void blockedRepeatWithoutARecordTtlGetsItsOutcome() {
+    assertThat(sendAttempt(coordinator, 0, true, 0)).isEqualTo(OK);
+    awaitValues(beginTransaction(observer).readForUpdate(firstKey));
+
+    assertThat(sendAttempt(coordinator, 0, true, 0)).isEqualTo(OK);
+  }
+
   private Reply sendAttempt(SimServer server, long age, boolean allowsRetry, long recordTtlMs) {
     TxnOptions options = new TxnOptions(false, age, 0, "", true, allowsRetry);
     return cluster.awaitReply(

@@ -1,0 +1,19 @@
+"""A repeated execute of the previous release's client gets its stored outcome, also if it keeps an earlier failure's priority.
+
+The client of OLD_LAUNCHER (release 1.0.0) repeats a committed payment, whose record has 2 minutes left, with withAge(e.getAge()).
+Its account is locked. The control omits withAge.
+"""
+from common import *
+
+
+def check_promise():
+    with Cluster("--servers", 1) as cluster:
+        cluster.launcher = os.environ["OLD_LAUNCHER"]
+        program = cluster.start_java("RepeatWithAge.java", cluster.addresses, not IS_CONTROL)
+        _, _, repeat, balance = program.communicate(timeout=90)[0].split()
+        outcome = Connection(cluster.ports[0]).call_until_success("TXN.OUTCOME", "{m}:payment")
+        assert outcome == "COMMITTED", outcome
+        return repeat not in ("OK", "OUTCOME_UNKNOWN"), f"the record is {outcome} and the merchant has {balance}; the repeat got {repeat}"
+
+
+run_script(check_promise)
