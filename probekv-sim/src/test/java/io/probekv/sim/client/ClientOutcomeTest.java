@@ -128,7 +128,8 @@ class ClientOutcomeTest extends SimClientFixture {
                 defaults.withTimeout(Duration.ofSeconds(1)),
                 defaults.withRetryTimeout(Duration.ofSeconds(1))))
         .map(options -> awaitOutcome(startDebit(method, options)))
-        .containsOnly(UNKNOWN);
+        // After its lock wait has failed, an execute reads the record without a lock.
+        .containsExactly(UNKNOWN, method == Method.RUN_IDEMPOTENT ? UNKNOWN : "OK");
   }
 
   @Test
