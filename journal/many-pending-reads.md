@@ -43,16 +43,8 @@ before, because the pair limit no longer shed them after one late period.
 
 **Cause.** The limit of 256 was for one transaction, so 150,000 calls were queued, checked in every tick, and reported. One report listed a transaction's calls once for each of them.
 
-**Fix.** A transaction always runs 8 requests. A loop runs 2,048 further ones in total. The rest are intents, and large announcements now share one rate for each loop, with at most 1.1 s between renewals.
+**Failed fix.** A transaction always ran 8 requests, and a loop 2,048 further ones. The longest `SET` fell from 2.3 s to between 0.3 and 0.5 s.
+But each completed read retracts the intents of those that are queued, so a model tester's cycle through one lasted over 4 s on 50 ms links. The limit was removed.
+Only the repetition in reports is fixed. A limit needs intents that survive the completion of other reads.
 
-**Result.** The longest `SET` fell from 2.3 s to between 0.3 and 0.5 s in four runs. In the one with a profiler, the holder still lost its locks, after its leader was marked slow.
-
-**Cost.** While a loop is at that limit, parallel reads take a round trip for each 8.
-
-**Test.** `LargeWaitTest.parallelReadsOfManyTransactionsShareTheLimitsOfTheirCoordinator`.
-
-## Open: queueing a large commit
-
-The same tester showed that the one turn which queues 90,000 writes can outlast the election timeout on a cold JVM. Every unprepared transaction on that loop's shards then gets `UNAVAILABLE`.
-A fix must queue a call in slices, or only for one key of each holder. Both change what the grant order and the detector assume of a queued commit, and neither was tried.
-checks/bugs/deadlock/large-wait-drops-holder.py is the expected failure.
+**Tests.** In `checks/bugs/client`, `queued-reads-block-loops.py` is an expected failure, and `queued-read-hides-cycle.py` holds.

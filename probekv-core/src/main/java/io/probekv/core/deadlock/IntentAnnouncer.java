@@ -25,11 +25,8 @@ final class IntentAnnouncer {
   /** Most requests proceed sooner. */
   private static final long INITIAL_DELAY_MS = 100;
 
-  /** A loop renews this many bytes of large announcements in a millisecond. */
+  /** Large announcements are renewed less often: a millisecond later for each this many bytes. */
   private static final long BYTES_PER_DELAY_MS = 48 << 10;
-
-  private static final int MAX_SMALL_INTENT_COUNT = 40;
-  private static final long MAX_INTERVAL_MS = 1100;
 
   private static final int MAX_BATCH_SIZE = 128;
 
@@ -49,9 +46,6 @@ final class IntentAnnouncer {
   private final Map<Integer, List<LockIntent.Announcement>> announcementsByShard =
       new LinkedHashMap<>();
 
-  /** The latest time that a large announcement has reserved. */
-  private long lastRenewalMicros;
-
   IntentAnnouncer(Loop loop, ShardRouter router, Consumer<DetectorMessage.ToShard> sendToShard) {
     this.loop = loop;
     this.router = router;
@@ -69,7 +63,11 @@ final class IntentAnnouncer {
       return;
     }
     List<LockIntent> intents = listIntents.get();
-    long intervalMs = intents.isEmpty() ? INITIAL_DELAY_MS : reserveRenewal(intents, nowMs);
+    long intervalMs =
+        intents.isEmpty()
+            ? INITIAL_DELAY_MS
+            : DetectorLimits.REFRESH_INTERVAL_MS
+                + Costs.estimateIntents(intents) / BYTES_PER_DELAY_MS;
     state.nextAnnouncementMs = nowMs + intervalMs;
     ClusterMap map = router.getClusterMap();
     Map<Integer, List<LockIntent>> intentsByShard =
@@ -96,19 +94,6 @@ final class IntentAnnouncer {
                   (int) intervalMs + DetectorLimits.SHORTCUT_TTL_MS,
                   shardIntents));
         });
-  }
-
-  /** Returns the delay until the next announcement of {@code intents}. */
-  private long reserveRenewal(List<LockIntent> intents, long nowMs) {
-    if (intents.size() <= MAX_SMALL_INTENT_COUNT) {
-      return DetectorLimits.REFRESH_INTERVAL_MS;
-    }
-    lastRenewalMicros =
-        Math.min(
-            (nowMs + MAX_INTERVAL_MS) * 1000,
-            Math.max(lastRenewalMicros, (nowMs + DetectorLimits.REFRESH_INTERVAL_MS) * 1000)
-                + Costs.estimateIntents(intents) * 1000 / BYTES_PER_DELAY_MS);
-    return lastRenewalMicros / 1000 - nowMs;
   }
 
   static boolean hasIntents(TrackedTransaction txn, int waitId) {

@@ -2,21 +2,14 @@ package io.probekv.sim.deadlock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.core.lock.Lock;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
-import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.cluster.SimTransaction;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -65,39 +58,6 @@ final class LargeWaitTest {
 
     assertThat(samples.size()).isBetween(9, 11);
     assertThat(getReportedWaitMs() - startWaitMs).isBetween(1800L, 2200L);
-  }
-
-  @Test
-  void parallelReadsOfManyTransactionsShareTheLimitsOfTheirCoordinator() {
-    Key[] readKeys = Arrays.copyOf(keys, 250);
-    ScriptedTransaction holder = fixture.beginHolder(readKeys);
-    List<CompletableFuture<Reply>> reads = new ArrayList<>();
-    for (int i = 0; i < 200; i++) {
-      ScriptedTransaction reader = fixture.beginTransaction(1, fixture.allocateAge());
-      Arrays.stream(readKeys).map(reader::lockShared).forEach(reads::add);
-    }
-    fixture.simulator.runForMs(1000);
-    AtomicInteger intentCount = new AtomicInteger();
-    fixture
-        .cluster
-        .getNetwork()
-        .addFilter(
-            envelope -> {
-              if (envelope.message() instanceof DetectorMessage.BlockingWaits waits) {
-                waits.announcements().forEach(next -> intentCount.addAndGet(next.intents().size()));
-              }
-              return true;
-            });
-    fixture.simulator.runForMs(1000);
-
-    assertThat(
-            leader.getShard(1).getLockTable().getContendedLocks().stream()
-                .mapToInt(Lock::getWaiterCount)
-                .sum())
-        .isEqualTo(200 * 8 + 2048);
-    assertThat(intentCount.get()).isBetween(40_000, 160_000);
-    holder.rollBack();
-    reads.forEach(fixture::awaitGrant);
   }
 
   private long getReportedWaitMs() {

@@ -32,12 +32,6 @@ public final class Transaction extends TrackedTransaction {
   /** The coordinator and the shards search a transaction's running requests linearly. */
   private static final int MAX_RUNNING_REQUESTS = 256;
 
-  /** It may always run this many, so it never waits for another transaction's requests. */
-  private static final int GUARANTEED_RUNNING_REQUESTS = 8;
-
-  /** Bounds the further ones of all transactions of a loop. Each costs work in every tick. */
-  private static final int MAX_EXTRA_RUNNING_REQUESTS = 2048;
-
   /** Its key in its session. */
   long handle;
 
@@ -56,7 +50,6 @@ public final class Transaction extends TrackedTransaction {
   private final long startMicros;
   private final MemoryCharge charge;
   private long requestBytes;
-  private int extraRequestCount;
   private final List<PendingRequest> requests = new ArrayList<>(1);
 
   /** The requests that wait for room in {@link #requests}. */
@@ -237,20 +230,8 @@ public final class Transaction extends TrackedTransaction {
   }
 
   void addRequest(PendingRequest request) {
-    (mayRunAnotherRequest() && queuedRequests.isEmpty() ? requests : queuedRequests).add(request);
-    countExtraRequests();
-  }
-
-  private boolean mayRunAnotherRequest() {
-    return requests.size() < GUARANTEED_RUNNING_REQUESTS
-        || (requests.size() < MAX_RUNNING_REQUESTS
-            && table.extraRequestCount < MAX_EXTRA_RUNNING_REQUESTS);
-  }
-
-  private void countExtraRequests() {
-    int count = ended ? 0 : Math.max(0, requests.size() - GUARANTEED_RUNNING_REQUESTS);
-    table.extraRequestCount += count - extraRequestCount;
-    extraRequestCount = count;
+    (requests.size() < MAX_RUNNING_REQUESTS && queuedRequests.isEmpty() ? requests : queuedRequests)
+        .add(request);
   }
 
   /** Charges {@code byteCount} for {@code request}, or aborts with {@code OVERLOADED}. */
@@ -300,10 +281,9 @@ public final class Transaction extends TrackedTransaction {
   }
 
   private void runQueuedRequests() {
-    while (!queuedRequests.isEmpty() && mayRunAnotherRequest()) {
+    while (!queuedRequests.isEmpty() && requests.size() < MAX_RUNNING_REQUESTS) {
       PendingRequest request = queuedRequests.remove();
       requests.add(request);
-      countExtraRequests();
       runRequest(request);
     }
   }
@@ -359,11 +339,10 @@ public final class Transaction extends TrackedTransaction {
 
   /** Ends {@code request} without a reply. */
   public void removeRequest(PendingRequest request) {
-    if (!queuedRequests.isEmpty()) {
+    if (requests.size() == MAX_RUNNING_REQUESTS) {
       context.loop().runAtTurnEnd(this::runQueuedRequests);
     }
     requests.remove(request);
-    countExtraRequests();
     context.detector().retractIntents(this);
     addRequestBytes(-request.getHeldBytes());
     removeFromBulkQueue(request);
@@ -428,7 +407,6 @@ public final class Transaction extends TrackedTransaction {
   /** Forgets the transaction, and answers all of its pending requests with {@code reply}. */
   public void end(Reply reply) {
     ended = true;
-    countExtraRequests();
     requests.addAll(queuedRequests);
     queuedRequests.clear();
     calls.forEach(ShardCall::releasePrepareLimit);

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionTable {
   private static final int MAX_REPORTED_KEYS = 8;
 
-  /** The running requests beyond those that each transaction is guaranteed. */
-  int extraRequestCount;
-
   private final CoordinatorContext context;
   private final StartQueue startQueue;
   private final Long2ObjectLinkedOpenHashMap<Transaction> admittedBySequence =
