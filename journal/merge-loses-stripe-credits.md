@@ -22,24 +22,22 @@ A stripe's moved sum never restarts. A merge closes the stripe instead of deleti
 | The funded sum as a lease in the leader's memory | Covered debits would fail while any stripe's shard is down. |
 | Delete a closed stripe once every home replica has the merge | If the stripe's shard then lost the deletion and the next creation, the old moved sum would count as credits. |
 
-**Costs.** A stripe that has had credits stays stored for good, with its key and 23 bytes. Adding stripes takes one more round trip, for a locking read of them.
+**Costs.** A stripe that has had credits stays stored for good, with its key and 19 bytes. Adding stripes takes one more round trip, for a locking read of them.
 A server of 575246bb would drop a moved sum at its next add, so such values have a kind of their own, at which that build stops.
 
-## The same loss on a stripe's shard
+## Open: the same loss on a stripe's shard
 
-If the stripe's shard lost a move, its survivor's credits counted there and at home: 5 became 10. The moved sums reveal that loss, but not
-which of the stripe's credits are older than it. So a stripe also stores the loss epoch of its credits, and those of earlier epochs count as moved.
-The counter then has what the home value took, or the survivor's total if that is more, and every later credit.
+If the stripe's shard loses a move, its survivor's credits count there and at home: 5 becomes 10 (`OpenCommitBugsTest`). The moved sums reveal that loss, but not
+which of the stripe's credits are older than it.
 
-The conversion happens at each read and add, because stripes have no index, and a scan of the shard would delay its resumption. An add has the epoch of
-its prepare, so replicas agree in whichever order they apply outcomes. Converted credits do not fund the home value. The first debit that needs them moves them.
+**Failed attempt.** In 63c4e959, a stripe stored the loss epoch of its credits, and those of earlier epochs counted as moved. One loss on one stripe was then exact.
+But the home value has one sum for all stripes and all losses. A model tester showed that what one stripe had lost cancelled 3,000 durable credits on another
+stripe's shard, and likewise at a second loss of the same shard. I had seen that, and wrongly accepted it because the total still matched the surviving stripes.
+Dropping a credit that no disk has lost is worse than the double count, so it was undone. `StripeLossTest.secondLossOfTheStripesShardKeepsItsDurableCredits` guards that.
+A fix needs a moved sum and an epoch for each stripe in the home value, which was not tried.
 
-**Open.** A model tester showed that two accepted losses can still drop credits. If the first took credits from a stripe that had moved them, the home value's moved sum
-stays ahead by that amount, until a put, an uncovered debit or the last merge. A later loss on the home shard then hides up to that amount. Correcting the sum at the next
-funding or read would not close this, because the lost move can be that correction. The home leader would have to rewrite its counters after every loss on any shard, which was not tried.
-`OpenStripeBugsTest` shows it.
-
-**Limit.** A stripe from before `upgrade finalize` has no epoch until its first move, so a loss of that move still counts twice.
+Such a loss also leaves the home value's moved sum ahead, until a put, an uncovered debit or the last merge. A model tester showed that a later loss on the home shard
+then hides up to that amount (`OpenStripeBugsTest`). Correcting the sum at the next funding or read would not close this, because the lost move can be that correction.
 
 **Tests.** `StripeLossTest`, `ShardDataTest.readHasTheMovesOfItsTimestampWhenTheyApplyOutOfOrder`, `UnfinalizedStripeTest`, and the script above, which also empties the stripes with a put.
 

@@ -2,7 +2,6 @@ package io.probekv.core.shard;
 
 import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.lock.LockTable;
-import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
 import io.probekv.core.shard.data.ShardData;
@@ -82,7 +81,6 @@ public final class Shard implements StateMachine {
     this.state = state;
     this.log = log;
     this.onClosed = onClosed;
-    state.getData().setLossEpoch(() -> Math.toIntExact(LossEpochs.getEpoch(log.getAppliedTerm())));
     lastCommandTerm = log.getAppliedTerm();
     prefetcher = new CommandPrefetcher(state, environment.keyLoader.getPrefetcher());
     deferredMessages =

@@ -37,7 +37,7 @@ public record GatheredCounter(long value, List<StripeValue> stripes) {
       StripeValue emptied = stripes.get(i).moveCredits(recordsMoves, !keepsStripes);
       movedSum += emptied.movedSum();
       if (!emptied.equals(stripes.get(i))) {
-        stripeWrites.add(emptied.toWrite(write.key().getStripe(i + 1), recordsMoves));
+        stripeWrites.add(emptied.toWrite(write.key().getStripe(i + 1)));
       }
     }
     writes.add(

@@ -89,7 +89,7 @@ final class Restriper {
       for (int i = 0; i < stripes.size(); i++) {
         StripeValue opened = parseStripe(values, i).moveCredits(context.canRecordMoves(), false);
         movedSum += opened.movedSum();
-        writes.add(opened.toWrite(stripes.get(i), context.canRecordMoves()));
+        writes.add(opened.toWrite(stripes.get(i)));
       }
       writes.add(0, new Write.AddStripes(key, currentCount, targetCount, 0, movedSum));
       commitWrites(begin, writes);
@@ -132,7 +132,6 @@ final class Restriper {
 
     private void mergeStripes(StripedCounter counter, List<Key> stripes, TxnReply.Values values) {
       List<Write> writes = new ArrayList<>();
-      boolean recordsMoves = context.canRecordMoves();
       List<StripeValue> merged = new ArrayList<>();
       long sum = counter.homeValue();
       long movedSum = counter.movedSum();
@@ -141,7 +140,7 @@ final class Restriper {
         merged.add(stripe);
         sum += stripe.creditSum();
         movedSum -= stripe.movedSum();
-        writes.add(stripe.moveCredits(recordsMoves, true).toWrite(stripes.get(i), recordsMoves));
+        writes.add(stripe.moveCredits(context.canRecordMoves(), true).toWrite(stripes.get(i)));
       }
       // The credits of lost moves are only known from all stripes, so the last merge takes them.
       long homeValue = targetCount == 0 ? counter.computeValue(merged) : sum;

@@ -66,7 +66,7 @@ class RetainedValuesTest {
       fixture.awaitCallback(onWritten -> store.write(observedCheckpoint, onWritten));
 
       assertThat(copiedKeys).hasSizeGreaterThan(30);
-      PinnedSnapshot pinned = snapshots.pinSnapshot(snapshot, 0);
+      PinnedSnapshot pinned = snapshots.pinSnapshot(snapshot);
       assertThat(keys).allMatch(key -> pinned.readEntry(key) != null);
       pinned.close();
       assertThat(keys).allMatch(key -> store.get(StoreKeys.encodeDataKey(key)) == null);

@@ -3,7 +3,6 @@ package io.probekv.sim.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Key;
-import io.probekv.protocol.StripeValue;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
@@ -18,9 +17,9 @@ import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.disk.SimDisk;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -124,8 +123,8 @@ final class AcceptLossTest extends TwoShardFixture {
     simulator.runForMs(20);
     assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
     simulator.runForMs(20);
-    byte[] stripe = getLeader(1).getShard(1).readAppliedValue(secondKey.getStripe(1));
-    return Long.toString(StripeValue.decodeValue(Objects.requireNonNull(stripe)).creditSum());
+    return new String(
+        getLeader(1).getShard(1).readAppliedValue(secondKey.getStripe(1)), StandardCharsets.UTF_8);
   }
 
   @Test

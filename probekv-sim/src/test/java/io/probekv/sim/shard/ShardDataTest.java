@@ -20,7 +20,6 @@ import io.probekv.core.storage.StoreView;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanBounds;
-import io.probekv.protocol.StripeValue;
 import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
@@ -91,27 +90,6 @@ class ShardDataTest {
         .isEqualTo(new StripedCounter(10, 3).encodeValue());
     assertThat(StoredValues.decodeValue(data.readAt(key, 300)))
         .isEqualTo(new StripedCounter(15, 3).encodeValue());
-  }
-
-  @Test
-  void stripeCountsOnlyCreditsOfEarlierLossEpochsAsMoved() throws Exception {
-    Key stripe = Key.of("counter").getStripe(1);
-    data.addToStripe(new Write.Add(stripe, 0, Write.NO_FLOOR), 40, 0, 50);
-    data.addToStripe(new Write.Add(stripe, 5, Write.NO_FLOOR), 0, 0, 100);
-    data.setLossEpoch(() -> 1);
-    data.addToStripe(new Write.Add(stripe, 1, Write.NO_FLOOR), 0, 1, 400);
-    data.addToStripe(new Write.Add(stripe, 2, Write.NO_FLOOR), 0, 1, 200);
-    data.addToStripe(new Write.Add(stripe, 10, Write.NO_FLOOR), 0, 0, 150);
-
-    assertThat(data.readLatest(stripe, 0)).isEqualTo(data.readAt(stripe, 400));
-    assertThat(readStripe(stripe, 100)).isEqualTo(new StripeValue(0, 45, false, 1));
-    assertThat(readStripe(stripe, 150)).isEqualTo(new StripeValue(0, 55, false, 1));
-    assertThat(readStripe(stripe, 200)).isEqualTo(new StripeValue(2, 55, false, 1));
-    assertThat(readStripe(stripe, 400)).isEqualTo(new StripeValue(3, 55, false, 1));
-  }
-
-  private StripeValue readStripe(Key stripe, long timestamp) throws Exception {
-    return StripeValue.decodeValue(StoredValues.decodeValue(data.readAt(stripe, timestamp)));
   }
 
   @Test

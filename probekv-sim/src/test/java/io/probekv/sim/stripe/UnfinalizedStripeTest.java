@@ -50,7 +50,7 @@ final class UnfinalizedStripeTest extends StripeFixture {
     restripe(countStripes());
 
     assertThat(StripeValue.decodeValue(readStoredStripe()))
-        .isEqualTo(new StripeValue(0, creditSum, false, 0));
+        .isEqualTo(new StripeValue(0, creditSum, false));
     assertThat(readCounter()).isEqualTo(balance);
   }
 

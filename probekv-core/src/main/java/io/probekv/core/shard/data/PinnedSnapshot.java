@@ -31,13 +31,11 @@ public final class PinnedSnapshot {
   private final StoreView view;
   private final EarlierValues earlierValues;
   private final ExpiryCutoff cutoff;
-  private final int lossEpoch;
 
-  PinnedSnapshot(StoreView view, EarlierValues earlierValues, ExpiryCutoff cutoff, int lossEpoch) {
+  PinnedSnapshot(StoreView view, EarlierValues earlierValues, ExpiryCutoff cutoff) {
     this.view = view;
     this.earlierValues = earlierValues;
     this.cutoff = cutoff;
-    this.lossEpoch = lossEpoch;
   }
 
   /**
@@ -70,8 +68,7 @@ public final class PinnedSnapshot {
   public @Nullable ScanEntry readEntry(Key key) {
     byte[] storeKey = StoreKeys.encodeDataKey(key);
     byte[] earlier = earlierValues.findValue(view, storeKey);
-    byte[] stored = earlier == null ? view.get(storeKey) : filterAbsent(earlier);
-    return createEntry(key, key.isStripe() ? StoredValues.advanceEpoch(stored, lossEpoch) : stored);
+    return createEntry(key, earlier == null ? view.get(storeKey) : filterAbsent(earlier));
   }
 
   private static byte @Nullable [] filterAbsent(byte[] earlier) {

@@ -118,14 +118,13 @@ public final class RetainedSnapshots {
    * Pins {@code snapshot}, which must have been complete before the last written checkpoint.
    * Returns null if it has been dropped.
    */
-  public @Nullable PinnedSnapshot pinSnapshot(RetainedSnapshot snapshot, int lossEpoch) {
+  public @Nullable PinnedSnapshot pinSnapshot(RetainedSnapshot snapshot) {
     return findEntry(snapshot.id()) == null
         ? null
         : new PinnedSnapshot(
             store.openView(),
             getValues(shardId, snapshot),
-            Objects.requireNonNull(snapshot.cutoff()),
-            lossEpoch);
+            Objects.requireNonNull(snapshot.cutoff()));
   }
 
   /** Keeps the values that are replaced from now on. */

@@ -4,7 +4,6 @@ import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.StripeValue;
 import io.probekv.protocol.StripedKey;
 import io.probekv.protocol.Write;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -17,7 +16,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +61,6 @@ public final class ShardData {
   private long openTimestamp;
 
   private long maxCommitTimestamp;
-  private IntSupplier lossEpoch = () -> 0;
 
   private final LongSupplier evictionLimit = this::getFirstUnwrittenPosition;
 
@@ -91,15 +88,6 @@ public final class ShardData {
     cache.addEvictionLimit(evictionLimit);
   }
 
-  /** Sets the loss epoch as of which reads return stripes; see {@link StripeValue#advanceEpoch}. */
-  public void setLossEpoch(IntSupplier getLossEpoch) {
-    lossEpoch = getLossEpoch;
-  }
-
-  public int getLossEpoch() {
-    return lossEpoch.getAsInt();
-  }
-
   public ExpiryHistory getExpiryHistory() {
     return expiryHistory;
   }
@@ -115,7 +103,7 @@ public final class ShardData {
 
   /** Like {@link #readLatest(Key)}, but may omit the user's bytes after {@code prefixBytes}. */
   public byte @Nullable [] readLatest(Key key, int prefixBytes) {
-    return copyValue(key, cache.getVersion(loadNewest(key)), prefixBytes);
+    return cache.getVersion(loadNewest(key)).copyValue(prefixBytes);
   }
 
   /** Returns the newest value's expiry time, without copying the value. */
@@ -217,13 +205,9 @@ public final class ShardData {
       Version previous = cache.getVersion(version.getPrevious());
       if (version.isAdd() && version.getCommitTimestamp() <= timestamp) {
         hasVisibleAdds = true;
-        byte[] after = copyValue(key, version, Integer.MAX_VALUE);
-        byte[] before = copyValue(key, previous, Integer.MAX_VALUE);
-        visibleDelta +=
-            key.isStripe()
-                ? StoredValues.decodeStripe(after).creditSum()
-                    - StoredValues.decodeStripe(before).creditSum()
-                : version.getDelta();
+        visibleDelta += version.getDelta();
+        byte[] after = version.copyValue();
+        byte[] before = previous.copyValue();
         int listedCount = StoredValues.getStripeCount(after);
         if (listedCount > StoredValues.getStripeCount(before)) {
           stripeCount = Math.max(stripeCount, listedCount);
@@ -234,20 +218,10 @@ public final class ShardData {
       visitedVersionCount++;
     }
 
-    if (!hasVisibleAdds) {
-      return expiryHistory.filterExpired(key, copyValue(key, version, prefixBytes), timestamp);
-    }
-    byte[] base = version.copyValue();
-    return key.isStripe()
-        ? StoredValues.addToStripe(base, visibleDelta, movedDelta, getLossEpoch())
-        : StoredValues.addStripes(
-            StoredValues.addDelta(base, visibleDelta), stripeCount, movedDelta);
-  }
-
-  private byte @Nullable [] copyValue(Key key, Version version, int prefixBytes) {
-    return key.isStripe()
-        ? StoredValues.advanceEpoch(version.copyValue(), getLossEpoch())
-        : version.copyValue(prefixBytes);
+    return hasVisibleAdds
+        ? StoredValues.addStripes(
+            StoredValues.addDelta(version.copyValue(), visibleDelta), stripeCount, movedDelta)
+        : expiryHistory.filterExpired(key, version.copyValue(prefixBytes), timestamp);
   }
 
   /** Returns how many versions all reads at a timestamp have skipped for being later. */
@@ -294,16 +268,7 @@ public final class ShardData {
     appendCommit(key, sum, previous, commitTimestamp).markAsAdd(delta);
   }
 
-  /** Applies {@code add} to a stripe, with {@code movedDelta} for its moved sum. */
-  public void addToStripe(Write.Add add, long movedDelta, int prepareEpoch, long commitTimestamp) {
-    long previous = retainNewest(add.key(), loadNewest(add.key()));
-    byte[] sum =
-        StoredValues.addToStripe(
-            cache.getVersion(previous).copyValue(), add.delta(), movedDelta, prepareEpoch);
-    appendCommit(add.key(), sum, previous, commitTimestamp).markAsAdd(add.delta());
-  }
-
-  /** Applies {@code addition} to a home value, as an add. */
+  /** Applies {@code addition} as an add. */
   public void addStripes(Write.AddStripes addition, long commitTimestamp) {
     Key key = addition.key();
     long previous = retainNewest(key, loadNewest(key));
@@ -394,8 +359,7 @@ public final class ShardData {
             (key, stored) ->
                 earlierValues.put(
                     StoreKeys.encodeDataKey(key), stored == null ? EarlierValues.ABSENT : stored));
-    return new PinnedSnapshot(
-        store.openView(), new EarlierValues.InMemory(earlierValues), cutoff, getLossEpoch());
+    return new PinnedSnapshot(store.openView(), new EarlierValues.InMemory(earlierValues), cutoff);
   }
 
   /** Returns whether finding the keys that changed after {@code timestamp} is expensive. */

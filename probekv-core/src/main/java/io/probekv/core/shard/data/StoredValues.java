@@ -2,7 +2,6 @@ package io.probekv.core.shard.data;
 
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Limits;
-import io.probekv.protocol.StripeValue;
 import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.ValueKind;
 import java.nio.ByteBuffer;
@@ -104,8 +103,8 @@ public final class StoredValues {
   }
 
   /**
-   * Returns the counter {@code stored} with at least {@code stripeCount} stripes, and with {@code
-   * movedDelta} added to its moved sum.
+   * Returns the counter or stripe {@code stored} with at least {@code stripeCount} stripes, and
+   * with {@code movedDelta} added to its moved sum.
    */
   static byte[] addStripes(byte[] stored, int stripeCount, long movedDelta) {
     if (stripeCount <= getStripeCount(stored) && movedDelta == 0) {
@@ -121,34 +120,6 @@ public final class StoredValues {
             Math.max(stripeCount, getStripeCount(stored)),
             getMovedSum(stored) + movedDelta);
     return encodeValue(counter.encodeValue(), NO_EXPIRY, counter.getKind());
-  }
-
-  /** Applies an add to a stripe. A decimal one becomes binary at its first recorded move. */
-  static byte[] addToStripe(
-      byte @Nullable [] stored, long creditDelta, long movedDelta, int prepareEpoch) {
-    if (getKind(stored) == ValueKind.STRIPED) {
-      return encodeStripe(decodeStripe(stored).addDeltas(creditDelta, movedDelta, prepareEpoch));
-    }
-    return movedDelta == 0
-        ? addDelta(stored, creditDelta)
-        : encodeStripe(
-            new StripeValue(
-                decodeStripe(stored).creditSum() + creditDelta, movedDelta, false, prepareEpoch));
-  }
-
-  /** Applies {@link StripeValue#advanceEpoch}, if the stripe {@code stored} is binary. */
-  static byte @Nullable [] advanceEpoch(byte @Nullable [] stored, int currentEpoch) {
-    return currentEpoch > 0 && getKind(stored) == ValueKind.STRIPED
-        ? encodeStripe(decodeStripe(stored).advanceEpoch(currentEpoch))
-        : stored;
-  }
-
-  static StripeValue decodeStripe(byte @Nullable [] stored) {
-    return StripeValue.decodeValue(decodeValue(stored));
-  }
-
-  private static byte[] encodeStripe(StripeValue stripe) {
-    return encodeValue(stripe.encodeValue(), NO_EXPIRY, ValueKind.STRIPED_WITH_MOVES);
   }
 
   static long getMovedSum(byte @Nullable [] stored) {

@@ -179,7 +179,7 @@ public final class ScanService {
               : data.listStripedKeys(pin.timestamp(), pin.firstSlot(), pin.endSlot());
       PinnedSnapshot snapshot =
           retained != null
-              ? retainedSnapshots.pinSnapshot(retained, data.getLossEpoch())
+              ? retainedSnapshots.pinSnapshot(retained)
               : data.pinSnapshot(pin.timestamp(), pin.firstSlot(), pin.endSlot());
       if (snapshot == null) {
         // It was dropped meanwhile, but it may have been another scan's.

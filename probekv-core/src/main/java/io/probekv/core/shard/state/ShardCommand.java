@@ -52,8 +52,7 @@ public sealed interface ShardCommand {
    * @param readKeys keys that are locked and not written
    * @param dependencies earlier prepares whose writes it read or replaces; it commits only after
    *     them
-   * @param lossEpoch that of the leader that logged it. Of the writes, only adds to stripes of
-   *     cluster version 2 depend on it.
+   * @param lossEpoch that of the leader that logged it; applying a command does not depend on it
    */
   @Tag(0)
   record Prepare(

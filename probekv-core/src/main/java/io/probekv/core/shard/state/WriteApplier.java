@@ -36,12 +36,7 @@ final class WriteApplier {
   void applyWrites(ShardCommand.Prepare prepare, long commitTimestamp, boolean isLeading) {
     for (Write write : prepare.writes()) {
       writtenBytes += write.getSizeBytes();
-      Write.Add stripeAdd = write.key().isStripe() ? write.asAdd() : null;
-      if (stripeAdd != null) {
-        long movedDelta = write instanceof Write.AddStripes move ? move.movedDelta() : 0;
-        data.addToStripe(
-            stripeAdd, movedDelta, Math.toIntExact(prepare.lossEpoch()), commitTimestamp);
-      } else if (write instanceof Write.Add add) {
+      if (write instanceof Write.Add add) {
         data.addDelta(add.key(), add.delta(), commitTimestamp);
       } else if (write instanceof Write.AddStripes addition) {
         data.addStripes(addition, commitTimestamp);
