@@ -12,5 +12,6 @@ in which case no backup was running.
 **Two running copies.** If two copies of one `.partial` file resumed at once, the first to finish ended the lease, and the other failed
 (`checks/bugs/backup/copied-partial-shares-lease.py`). A resumed file that loses its lease now does what a repeated command would: it resumes or starts again.
 A lease for each run would leak one at each kill, and shards grant 64.
+The run that began the file still fails if a copy finishes first (`copy-ends-lease-of-first-run.py`, an expected failure).
 
 **Test.** checks/bugs/backup/resumed-copy-ends-lease.py.

@@ -42,6 +42,9 @@ Tests: `RestoreProcessTest.writeAfterTheComparisonFailsTheRestore`, `resumeDoesN
 A thread that waits for a locked batch first did so after taking its next range, which then stayed unloaded. That made `RestoreProcessTest` time out now and then.
 It now waits before it takes a range (`lockedKeyDelaysNoOtherRange`).
 
+A model tester also deleted a key during the first comparison of a resumed run that had no cursor, and the load wrote it again. The monitor now starts before that comparison
+(`resume-after-load-undoes-delete.py`).
+
 **Open.** A model tester found two writes that the load's reader misses, because it matches only deletes: a write whose TTL ends before its key is loaded
 (`restore-undoes-expired-write.py`), and a plain `DEL` of the absent key, which answers 0 (`restore-undoes-plain-delete.py`). No fix was tried.
 For the first, the reader could refuse any commit without a write to the marker, but a prefix hides those writes from it.

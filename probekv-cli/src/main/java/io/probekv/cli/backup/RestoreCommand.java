@@ -124,7 +124,6 @@ public final class RestoreCommand implements Callable<Integer> {
         throw new IllegalStateException(
             "release 1.0.0 or earlier began this restore; resume it with that release's command");
       }
-      RestoreAudit.checkCluster(client, point, /* isLoadComplete= */ false, threadCount, messages);
     } else {
       requireNoKeys(client, point.prefix);
     }
@@ -133,6 +132,11 @@ public final class RestoreCommand implements Callable<Integer> {
     long cursorTimestamp = isStarted ? client.getLong(marker.getCursorKey().toString()) : 0;
     try (RestoreWriteMonitor monitor =
         new RestoreWriteMonitor(client, marker, point.prefix, cursorTimestamp, messages)) {
+      if (isStarted) {
+        // The monitor has started, so it sees a delete that follows a range's comparison.
+        RestoreAudit.checkCluster(
+            client, point, /* isLoadComplete= */ false, threadCount, messages);
+      }
       List<Write> startWrites =
           new ArrayList<>(
               isStarted

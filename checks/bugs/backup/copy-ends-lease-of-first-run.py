@@ -1,0 +1,27 @@
+"""A backup succeeds although a copy of its `.partial` file is resumed and finishes first.
+
+The original is paused meanwhile. The control does not resume the copy.
+"""
+from common import *
+
+
+def check_promise():
+    with Cluster("--servers", 1) as cluster:
+        call = Connection(cluster.ports[0]).call_until_success
+        call("MSET", *(part for index in range(2000) for part in (f"account:{index}", 1)))
+        arguments = ["backup", "--connect", cluster.addresses, "--threads", 1]
+        partial_path = Path(cluster.root, "first.partial")
+        backup = cluster.start_command(*arguments, cluster.root + "/first")
+        wait_until(lambda: partial_path.exists() and partial_path.stat().st_size > 100, 60, "the first block")
+        backup.send_signal(signal.SIGSTOP)
+        shutil.copy(partial_path, cluster.root + "/second.partial")
+        backup.send_signal(signal.SIGSTOP)
+        if not IS_CONTROL:
+            cluster.run_command(*arguments, cluster.root + "/second")
+        call("SET", "account:0", 2)
+        backup.send_signal(signal.SIGCONT)
+        exit_code = backup.wait(60)
+        return exit_code != 0, f"the first backup exited with {exit_code}: {backup.read_output().splitlines()[-1]}"
+
+
+run_script(check_promise)
