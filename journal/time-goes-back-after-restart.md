@@ -62,3 +62,4 @@ A restarted replica that becomes the leader no longer serves the snapshots betwe
 
 `WallClockTest.commitAfterARestartWithEarlierClocksFollowsOneOnAShardThatIsStillDown` fails without the fix.
 `StaggeredRestartTest` covers servers that stopped first, and `checks/bugs/outcomes/slow-clock-reorders-commits.py` shows them on processes.
+The first line of `status` counted waiting shards as available until a model tester noticed (`checks/bugs/client/status-counts-waiting-shards.py`).

@@ -60,7 +60,8 @@ public final class StatusCommand implements Callable<Integer> {
         report.servers().stream().filter(ClusterReport.ServerRow::up).count(),
         report.servers().size(),
         report.shards().stream()
-            .filter(shard -> shard.id() != ClusterMap.PLACEMENT_GROUP_ID && shard.leaderId() != 0)
+            .filter(shard -> shard.id() != ClusterMap.PLACEMENT_GROUP_ID)
+            .filter(shard -> shard.state() != ShardHealth.State.UNAVAILABLE)
             .count(),
         report.shards().size() - 1);
     printTotalSize(report);
