@@ -3,6 +3,7 @@ package io.probekv.sim.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
+import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.disk.SimDisk;
 import java.util.List;
@@ -102,6 +103,52 @@ class QuorumLossTest {
 
     assertThat(cluster.servers).allMatch(server -> server.replacementCount == 0);
     assertThat(cluster.findLeader(0)).isIn(first, second, survivor);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void votersOfTheLostLogAreRemovedWhenTheyReturn(boolean areRemovalsDelayed) {
+    survivor.killProcess();
+    // The lost log gets the higher indexes, without a value that would be applied again.
+    for (int i = 0; i < 20; i++) {
+      cluster.waitUntil("a learner", () -> first.getHost().addLearner(1, 6));
+      cluster.waitUntil("its removal", () -> first.getHost().removeMember(1, 6));
+    }
+    cluster.waitUntil("the learner", () -> first.getHost().addLearner(1, 4));
+    cluster.waitUntil("the promotion", () -> first.getHost().promoteLearner(1, 4, 2));
+    cluster.waitUntil("the removal", () -> first.getHost().removeMember(1, 2));
+    cluster.waitUntil("the learner", () -> first.getHost().addLearner(1, 5));
+    cluster.waitUntil("the promotion", () -> first.getHost().promoteLearner(1, 5, 1));
+    cluster.transferLeadership(4);
+    cluster.waitUntil("the removal", () -> cluster.getServer(4).getHost().removeMember(1, 1));
+    cluster.runForMs(1000);
+    List<RaftServer> absent = List.of(cluster.getServer(4), cluster.getServer(5));
+    cluster.servers.forEach(RaftServer::killProcess);
+    cluster.runForMs(1000);
+    first.restartWithEmptyDisk();
+    second.restartWithEmptyDisk();
+    survivor.startProcess();
+    checkGroupStopsUntilLossIsAccepted(1);
+    RaftServer leader = cluster.awaitLeader(0);
+    long term = leader.findStatus().term();
+
+    Runnable allowRemovals =
+        cluster.network.addFilter(
+            sent ->
+                !(areRemovalsDelayed
+                    && sent.to() > 3
+                    && sent.message() instanceof RaftMessage.Removed));
+    absent.forEach(RaftServer::startProcess);
+    cluster.runForMs(5000);
+    assertThat(absent)
+        .noneMatch(server -> server.findStatus() != null && server.findStatus().term() >= term);
+    allowRemovals.run();
+    cluster.runForMs(2000);
+
+    assertThat(absent).allMatch(server -> server.findStatus() == null);
+    assertThat(cluster.findLeader(0)).isSameAs(leader);
+    cluster.commitValue();
+    cluster.awaitConvergence();
   }
 
   @Test

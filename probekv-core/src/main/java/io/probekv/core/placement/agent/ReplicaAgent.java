@@ -284,7 +284,10 @@ final class ReplicaAgent {
    */
   void checkIfOrphaned(ReplicaStatus status) {
     ShardInfo group = router.findGroup(status.groupId());
-    if (group == null || group.hasMember(status.serverId()) || status.leaderId() != 0) {
+    if (group == null
+        || group.hasMember(status.serverId())
+        || (status.leaderId() != 0
+            && LossEpochs.getEpoch(status.term()) >= LossEpochs.getEpoch(group.term()))) {
       orphanedSinceMs.remove(status.groupId());
     } else if (loop.getMonotonicMs()
             - orphanedSinceMs.computeIfAbsent(group.id(), id -> loop.getMonotonicMs())

@@ -158,6 +158,11 @@ final class Replica
     if (state.precedesAcceptedLoss(removal)) {
       return true;
     }
+    if (log.getLastIndex() > 0
+        && LossEpochs.getEpoch(log.getLastPosition().term()) < removal.lossEpoch()) {
+      // The indexes of this log may refer to entries that have been lost.
+      return false;
+    }
     long index = removal.commitIndex();
     Membership membership =
         log.getMembership().isMember(context.serverId)
@@ -229,6 +234,10 @@ final class Replica
   }
 
   void handleMessage(int from, RaftMessage message) {
+    if (isRequestOfLostMembership(from, message)) {
+      state.notifyIfRemoved(from);
+      return;
+    }
     if (message instanceof RaftMessage.ToMember request) {
       reportedMembershipIndex = Math.max(reportedMembershipIndex, request.membershipIndex());
       if (recovery != null) {
@@ -252,6 +261,23 @@ final class Replica
     } else {
       handleControlMessage(from, message);
     }
+  }
+
+  /**
+   * Returns whether {@code from} is no member, and campaigns or leads in an epoch before an
+   * accepted loss. With the term of a reply, it could be elected by its lost membership in the new
+   * epoch.
+   */
+  private boolean isRequestOfLostMembership(int from, RaftMessage message) {
+    long term = hardStateStore.getTerm();
+    if (message instanceof RaftMessage.VoteRequest request) {
+      term = request.term();
+    } else if (message instanceof RaftMessage.StreamMessage request
+        && request.header().catchUpId() == 0) {
+      term = request.header().term();
+    }
+    return LossEpochs.getEpoch(term) < LossEpochs.getEpoch(hardStateStore.getTerm())
+        && !log.getMembership().isMember(from);
   }
 
   private void handleControlMessage(int from, RaftMessage message) {

@@ -389,10 +389,9 @@ final class ReplicaTable {
         true);
   }
 
-  /**
-   * Returns whether the group has accepted a loss between {@code tombstone} and {@code message}.
-   */
-  private static boolean isFromLaterEpoch(RaftMessage message, HardState tombstone) {
+  /** Returns whether {@code message} has a later membership than that of {@code tombstone}. */
+  private static boolean isAfterRemoval(RaftMessage.ToMember message, HardState tombstone) {
+    RaftMessage.Removed removal = Objects.requireNonNull(tombstone.tombstone());
     long term = 0;
     if (message instanceof RaftMessage.Append append) {
       term = append.header().term();
@@ -401,16 +400,18 @@ final class ReplicaTable {
     } else if (message instanceof RaftMessage.RecoveryRequest request) {
       term = request.term();
     }
-    return LossEpochs.getEpoch(term) > getLossEpoch(tombstone);
+    // Indexes repeat after an accepted loss.
+    long epoch = LossEpochs.getEpoch(term);
+    return (term == 0 || epoch >= removal.lossEpoch())
+        && message.membershipIndex()
+            > (epoch > getLossEpoch(tombstone) ? 0 : removal.commitIndex());
   }
 
   private void handleMessageWithoutReplica(int from, RaftMessage message) {
     HardState hardState = tombstones.getOrDefault(message.groupId(), HardState.INITIAL);
     RaftMessage.Removed removal = hardState.tombstone();
     if (message instanceof RaftMessage.ToMember request
-        && (removal == null
-            || request.membershipIndex()
-                > (isFromLaterEpoch(message, hardState) ? 0 : removal.commitIndex()))) {
+        && (removal == null || isAfterRemoval(request, hardState))) {
       openEmptyReplica(message.groupId()).handleMessage(from, message);
     } else if (removal != null) {
       if (message instanceof RaftMessage.RecoveryRequest request) {
