@@ -34,6 +34,9 @@ But a machine has more than one directory.
 **Fix.** When a cluster that one server founded grows, that server creates `grown-CLUSTER` in the user's state directory. With that file, a data directory of one server counts as a copy.
 A missing file proves nothing, so a lone server still restarts by itself, also in a container. The file follows the saved map, so a crash between them cannot block the current directory.
 
+A model tester then rolled the volume back without a reboot. The disk was provably old, and `accept-loss` offered to resume from it while two intact voters were down. With the file, it now lists nothing
+until another server answers. `GrowthTest.oldDiskOfALoneServerIsNoLossIfTheClusterHasGrown` shows that.
+
 **Rejected.** Requiring a file, or an unchanged `/etc/machine-id`, would stop a lone server whose container or machine is replaced automatically.
 
 **Tests.** `BootstrapperTest.directoryFromBeforeTheGrowthIsACopyUntilItHasElectedALeader` and `recovery/old-volume-of-sole-seed`.

@@ -241,6 +241,9 @@ public final class Server {
             loop.attachPrefetcher(node.getShardHost()::prefetchKeys);
             node.requireSeeds(seedMapFetcher.getSeeds());
             node.expectUnknownServers(bootstrapper.isDirectoryCopy());
+            if (bootstrapper.isDirectoryFromBeforeGrowth()) {
+              node.markClusterGrown();
+            }
             node.setDivergenceHandler(map -> haltDivergedServer(openedStorage, map));
             node.start();
             if (!assignment.isBootstrapping()) {

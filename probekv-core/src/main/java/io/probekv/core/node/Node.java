@@ -174,6 +174,11 @@ public final class Node {
     placement.expectUnknownServers(isDirectoryCopy);
   }
 
+  /** See {@link Placement#markClusterGrown}. */
+  public void markClusterGrown() {
+    placement.markClusterGrown();
+  }
+
   /** See {@link Placement#setDivergenceHandler}. */
   public void setDivergenceHandler(Consumer<ClusterMap> handler) {
     placement.setDivergenceHandler(handler);

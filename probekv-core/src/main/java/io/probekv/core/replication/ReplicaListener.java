@@ -50,6 +50,11 @@ public interface ReplicaListener {
     return false;
   }
 
+  /** Returns whether the cluster provably has other servers, although the map has only this one. */
+  default boolean isMapFromBeforeGrowth() {
+    return false;
+  }
+
   /** Returns the seeds whose maps may list further servers. This call comes at once. */
   default List<String> listUnconfirmedSeeds() {
     return List.of();

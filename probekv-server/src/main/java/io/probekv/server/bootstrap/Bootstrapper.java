@@ -67,6 +67,7 @@ public final class Bootstrapper implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("probekv-bootstrap", true));
   private final boolean hasSavedMembership;
+  private final boolean isDirectoryFromBeforeGrowth;
   private final CopyMarker copyMarker;
   private final GrowthRecord growthRecord;
 
@@ -92,13 +93,11 @@ public final class Bootstrapper implements AutoCloseable {
     MembershipFile saved = MembershipFile.readFrom(directory.getPath());
     hasSavedMembership = saved != null;
     this.growthRecord = growthRecord;
-    copyMarker =
-        new CopyMarker(
-            directory.getPath(),
-            saved,
-            saved != null
-                && saved.map().servers().size() == 1
-                && growthRecord.hasGrown(saved.map().clusterId()));
+    isDirectoryFromBeforeGrowth =
+        saved != null
+            && saved.map().servers().size() == 1
+            && growthRecord.hasGrown(saved.map().clusterId());
+    copyMarker = new CopyMarker(directory.getPath(), saved, isDirectoryFromBeforeGrowth);
     if (saved != null) {
       ServerInfo server = saved.server();
       if (!server.zone().equals(zone) || !server.address().equals(address)) {
@@ -123,6 +122,11 @@ public final class Bootstrapper implements AutoCloseable {
   /** Returns whether the directory is a copy of that of a cluster's only server. */
   public boolean isDirectoryCopy() {
     return copyMarker.isCopy();
+  }
+
+  /** Returns whether the {@link GrowthRecord} proves that the directory is such a copy. */
+  public boolean isDirectoryFromBeforeGrowth() {
+    return isDirectoryFromBeforeGrowth;
   }
 
   public boolean hasSavedMembership() {

@@ -2,10 +2,13 @@ package io.probekv.sim.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.node.Node;
+import io.probekv.core.placement.map.InitialMap;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.peer.PlacementMessage;
+import io.probekv.sim.Envelope;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.cluster.SimServer;
@@ -82,6 +85,53 @@ class GrowthTest {
     first.start();
     cluster.waitUntilHealthy();
     assertThat(cluster.findLeaderStatus(1).membership().voters()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDiskOfALoneServerIsNoLossIfTheClusterHasGrown(boolean hasGrown) {
+    SimCluster cluster = SimCluster.startCluster(1, new SimCluster.Settings(1, 1));
+    SimServer first = restartOnProvablyOldDisk(cluster);
+    if (hasGrown) {
+      first.getNodes().forEach(Node::markClusterGrown);
+    }
+    cluster.getSimulator().runForMs(10_000);
+
+    assertThat(first.findStatus(1).waitReason())
+        .contains(hasGrown ? "before the cluster grew" : "accept-loss");
+  }
+
+  @Test
+  void serverThatHasAcceptedTheLossOfOneShardAloneStopsAtTheFirstContact() {
+    SimCluster cluster = SimCluster.startCluster(1, new SimCluster.Settings(1, 1));
+    SimServer first = restartOnProvablyOldDisk(cluster);
+    cluster.getSimulator().runForMs(10_000);
+    cluster.getRaftInvariants().forgetCommits(1);
+    cluster.awaitReply(
+        first.openConnection(0).sendRequest(new ClusterRequest.AcceptLoss(List.of(1))));
+    cluster.getSimulator().runForMs(10_000);
+    List<ClusterMap> grownMaps = new ArrayList<>();
+    first.getNode(0).setDivergenceHandler(grownMaps::add);
+    ClusterMap grownMap =
+        InitialMap.build(first.getMap().clusterId(), SimCluster.listMembers(3), 1);
+
+    cluster.getNetwork().deliverMessage(new Envelope(2, 1, new PlacementMessage.FullMap(grownMap)));
+    cluster.getSimulator().runForMs(100);
+
+    assertThat(grownMaps).containsExactly(grownMap);
+  }
+
+  /** The sync counter survives, and has a later sequence than the image. */
+  private static SimServer restartOnProvablyOldDisk(SimCluster cluster) {
+    SimServer server = cluster.getServer(1);
+    SimDisk.Image image = server.getDisk().copyImage();
+    server.kill();
+    server.start();
+    cluster.waitUntilHealthy();
+    server.kill();
+    server.getDisk().restoreImage(image);
+    server.start();
+    return server;
   }
 
   private static SimServer joinServer(SimCluster cluster, String zone) {

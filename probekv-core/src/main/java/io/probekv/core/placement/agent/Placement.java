@@ -7,6 +7,7 @@ import io.probekv.core.placement.map.IndexedMap;
 import io.probekv.core.placement.map.MapRouter;
 import io.probekv.core.placement.report.LoopMeter;
 import io.probekv.core.replication.EmptyGroup;
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.ReplicaListener;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
@@ -57,6 +58,7 @@ public final class Placement implements ReplicaListener {
   private final Set<String> unconfirmedSeeds = new TreeSet<>();
   private long unknownServerDeadlineMs = Long.MIN_VALUE;
   private Consumer<ClusterMap> divergenceHandler = grownMap -> {};
+  private boolean hasGrowthRecord;
   private boolean isScanScheduled;
 
   /**
@@ -176,9 +178,15 @@ public final class Placement implements ReplicaListener {
   }
 
   private boolean hasRunAlone() {
-    return router.getClusterMap().servers().size() == 1
-        && replicas != null
-        && replicas.mayHaveCommittedAlone(ClusterMap.PLACEMENT_GROUP_ID);
+    ClusterMap map = router.getClusterMap();
+    if (map.servers().size() > 1 || replicas == null) {
+      return false;
+    }
+    ReplicaStatus status = replicas.findStatus(ClusterMap.PLACEMENT_GROUP_ID);
+    return status != null
+        && status.membership().voters().equals(List.of(loop.getServerId()))
+        && (replicas.mayHaveCommittedWithoutProof(ClusterMap.PLACEMENT_GROUP_ID)
+            || map.shards().stream().anyMatch(shard -> LossEpochs.isAfterLoss(shard.term())));
   }
 
   /** Makes a recovering sole voter wait for {@link #confirmSeed} of each of {@code seeds}. */
@@ -193,6 +201,16 @@ public final class Placement implements ReplicaListener {
   public void expectUnknownServers(boolean isDirectoryCopy) {
     unknownServerDeadlineMs =
         isDirectoryCopy ? Long.MAX_VALUE : loop.getMonotonicMs() + UNKNOWN_SERVER_TIMEOUT_MS;
+  }
+
+  /** Makes the map's only server offer no loss for acceptance, because it has other members. */
+  public void markClusterGrown() {
+    hasGrowthRecord = true;
+  }
+
+  @Override
+  public boolean isMapFromBeforeGrowth() {
+    return hasGrowthRecord && router.getClusterMap().servers().size() == 1;
   }
 
   @Override

@@ -140,14 +140,10 @@ public final class ReplicaHost {
         && replica.getRecovery().hasFoundRemoteState();
   }
 
-  /**
-   * Returns whether the local replica is the only voter of its log, and may have committed on a
-   * disk that no other server has confirmed to be current.
-   */
-  public boolean mayHaveCommittedAlone(int groupId) {
+  /** Returns whether the local replica counts in quorums, or has finished a recovery before. */
+  public boolean mayHaveCommittedWithoutProof(int groupId) {
     Replica replica = table.findReplica(groupId);
     return replica != null
-        && replica.getStatus().membership().voters().equals(List.of(context.serverId))
         && (replica.getRecovery() == null
             || replica.hardStateStore.getHardState().recoveredIndex() > 0);
   }

@@ -389,6 +389,7 @@ public final class Recovery {
   private boolean isAwaitingAcceptance() {
     if (!poll.listUnconfirmedMembers().isEmpty()
         || !poll.listUnresponsiveSeeds().isEmpty()
+        || context.listener.isMapFromBeforeGrowth()
         || !hasFoundAllCopies()) {
       return false;
     }
@@ -531,6 +532,9 @@ public final class Recovery {
     if (target == null && poll.isAwaitingUnknownServers()) {
       return "recovering: the disk may be from before the cluster grew; a copied directory waits"
           + " for another server or for 'probekv trust-disk'";
+    }
+    if (target == null && context.listener.isMapFromBeforeGrowth()) {
+      return "recovering: the disk is from before the cluster grew, and no other server has answered";
     }
     if (target == null) {
       List<Integer> serverIds =
