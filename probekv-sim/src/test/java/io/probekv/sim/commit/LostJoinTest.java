@@ -10,6 +10,7 @@ import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.cluster.SimServer;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,6 +47,33 @@ final class LostJoinTest {
     scenario.reconnectJoiner();
 
     scenario.checkJoinerIsActive(false);
+  }
+
+  @Test
+  void serverThatWasRemovedBeforeATotalLossIsNotAddedAgain() {
+    new LostDiskFixture() {
+      void checkRemoval() {
+        var join = new ClusterRequest.Join("a", "removed:7400");
+        SimServer removed =
+            cluster.addServer(
+                (ClusterReply.Joined)
+                    cluster.awaitReply(coordinator.openConnection(0).sendRequest(join)));
+        removed.kill();
+        var removal = new ClusterRequest.SetServerState(removed.getId(), ServerState.REMOVING);
+        cluster.awaitReply(coordinator.openConnection(0).sendRequest(removal));
+        simulator.runForMs(20_000);
+        assertThat(getLeader(0).getMap().findServer(removed.getId())).isNull();
+        network.isolateServer(removed.getId());
+        destroyDisks(
+            getLeader(0).getMap().placementReplicas().stream().map(cluster::getServer).toList());
+        acceptLoss(2);
+        network.healPartitions();
+        simulator.runForMs(10_000);
+
+        assertThat(getLeader(0).getMap().isRemoved(removed.getId())).isTrue();
+        assertThat(removed.getMap().isRemoved(removed.getId())).isTrue();
+      }
+    }.checkRemoval();
   }
 
   private static final class Scenario extends LostDiskFixture {

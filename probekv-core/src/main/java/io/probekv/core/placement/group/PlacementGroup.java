@@ -53,6 +53,7 @@ public final class PlacementGroup implements StateMachine {
    *
    * @param skippedServerIds the ids that only a lost log may have used. At cluster version 1,
    *     {@code nextServerId} does not pass them.
+   * @param survivingMapVersion the version from which the last accepted loss resumed, or 0
    */
   record State(
       int clusterVersion,
@@ -62,7 +63,9 @@ public final class PlacementGroup implements StateMachine {
       int initialServerCount,
       int initialShardCount,
       @Since(value = ClusterVersions.SECOND, ignorable = true, revised = true)
-          List<Integer> skippedServerIds) {
+          List<Integer> skippedServerIds,
+      @Since(value = ClusterVersions.SECOND, ignorable = true, revised = true)
+          long survivingMapVersion) {
     int getFreeServerId() {
       return computeIdAfter(skippedServerIds.stream(), nextServerId);
     }
@@ -113,7 +116,8 @@ public final class PlacementGroup implements StateMachine {
             getMaxShardId(map) + 1,
             map.servers().size(),
             map.shards().size(),
-            List.of()));
+            List.of(),
+            0));
   }
 
   static State readState(Store store) {
@@ -299,7 +303,8 @@ public final class PlacementGroup implements StateMachine {
     int nextServerId =
         computeIdAfter(delta.servers().stream().map(ServerInfo::id), state.nextServerId());
     int firstSkippedId = Math.max(nextServerId, state.getFreeServerId());
-    int skippedCount = LossEpochs.decodeIndex(delta.version()) == 0 ? SKIPPED_SERVER_ID_COUNT : 0;
+    boolean startsEpoch = LossEpochs.decodeIndex(delta.version()) == 0;
+    int skippedCount = startsEpoch ? SKIPPED_SERVER_ID_COUNT : 0;
     ClusterMap map = state.map().withVersion(delta.version() - 1).applyDeltas(List.of(delta));
     return new State(
         Math.max(state.clusterVersion(), command.clusterVersion()),
@@ -312,7 +317,8 @@ public final class PlacementGroup implements StateMachine {
                 state.skippedServerIds().stream(),
                 IntStream.range(firstSkippedId, firstSkippedId + skippedCount).boxed())
             .filter(id -> map.findServer(id) == null && !delta.deletedServerIds().contains(id))
-            .toList());
+            .toList(),
+        startsEpoch ? state.map().version() : state.survivingMapVersion());
   }
 
   private static int computeIdAfter(Stream<Integer> serverIds, int minId) {

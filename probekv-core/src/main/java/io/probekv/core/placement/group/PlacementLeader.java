@@ -72,7 +72,7 @@ public final class PlacementLeader {
     ClusterMap map = group.getMap();
     if (map.findServer(from) == null) {
       if (report.sender() != null) {
-        repeatLostJoin(report.sender());
+        repeatLostJoin(report.sender(), report.knownVersion());
       }
       return;
     }
@@ -95,10 +95,14 @@ public final class PlacementLeader {
             map.placementGroup().hasMember(from) ? reports.listDowntimes() : List.of()));
   }
 
-  /** A server whose id this log has never given out has joined in a log that was lost. */
-  private void repeatLostJoin(ServerInfo server) {
+  /**
+   * A server whose id this log has never given out has joined in a log that was lost, unless the
+   * surviving map is later than its own.
+   */
+  private void repeatLostJoin(ServerInfo server, long knownVersion) {
     ClusterMap map = group.getMap();
     if (!group.isUnusedServerId(server.id())
+        || knownVersion <= group.getState().survivingMapVersion()
         || map.findServerByAddress(server.address()) != null
         || map.servers().size() >= ClusterMap.MAX_SERVERS) {
       loop.send(server.id(), new FullMap(map, true));
