@@ -142,6 +142,9 @@ class QuorumLossTest {
     cluster.runForMs(5000);
     assertThat(absent)
         .noneMatch(server -> server.findStatus() != null && server.findStatus().term() >= term);
+    assertThat(absent.stream().anyMatch(server -> server.hasRole(Role.LEADER)))
+        .as("expected failure: the lost log has a leader until its removal arrives")
+        .isEqualTo(areRemovalsDelayed);
     allowRemovals.run();
     cluster.runForMs(2000);
 
