@@ -4,7 +4,7 @@ A fault test may only be replaced by one as strict. The verdicts below are model
 of the changes under review, other than the restorations. Where a verdict was in doubt, the old assertion was run against the new code. Changes that
 only follow a signature are left out.
 
-## From `86f225b3` to `f3fb00b5`, and three earlier commits
+## From `86f225b3` to `ec675503`, and three earlier commits
 
 Rows without a measurement or a run were only read.
 
@@ -19,12 +19,14 @@ Rows without a measurement or a run were only read.
 | `paused-coordinator-renews-window.py` | Deleted, and left so | It holds, in 244 s on a busy machine, and its set-up fails if a resend is 1 s late. `PausedPaymentTest` has its case. |
 | `check_execute_during_pause` | Stricter | It pauses the server with the most leaderships. The first server could have none. |
 | `InputBacklogTest` | Stricter | The age must include the pause. |
-| `OpenCommitBugsTest`, `LearnerIncarnationTest` | As strict | Each deleted case has its scenario in `StripeLossTest`, with the right result. The learner's expected failure remains for cluster version 1. |
+| `OpenCommitBugsTest`, `LearnerIncarnationTest` | As strict | Each case that stays deleted has its scenario in `StripeLossTest`, with the right result. The learner's expected failure remains for cluster version 1. |
 | `ExecOutcomeTest`, `TokenScanTest`, `SnapshotReadFaultTest` | As strict | Two expected failures moved to `OpenRespBugsTest`, with controls. A record moved to the shard where its read can overtake the commit. The 20,003 reads have distinct ids. |
 | `GrowingGroupTest`, `StaleMembershipTest`, `grow_to_three_voters` | As strict | The stopped voter still misses the promotion. The two scripts now await a new log line, so they cannot run on earlier builds. |
 | `RequestCycleChecker` | As strict; [the edge was false](deadlock-oracle.md#a-false-edge-of-the-request-graph) | A prepare with a lost lock is refused before it queues. |
 | `SchemaTest` | Exempts three named additions | They are in the physical writes of striped counters, which no reply contains. |
 | `merge-loses-stripe-credits.py`, the two `*-undoes-early-delete.py` | Stricter | One adds a write, and two require the key to stay deleted. |
+| `ClientOutcomeTest`: the blocked repeat | As strict | An `execute` of a committed payment must now return its stored outcome, instead of `OUTCOME_UNKNOWN`. Each result is still exact. |
+| Cases of `LargeWaitTest`, `StripeLossTest` and `ShardDataTest` | Deleted with their undone fixes | Both bugs are known issues again, shown by `queued-reads-block-loops.py` and `OpenCommitBugsTest`. |
 | `ReaderBacklogTest` in `cde331a8`, `RoundTripBaselinesTest` in `84f58995` | Earlier versions again | Both follow an undone product change. The first lost its shorter lock timeout, which the table below calls weaker. |
 
 `SlowServerTest` failed with a p99 of 53.2 ms, after 35.3 ms before the delay. Seeds 1 to 12 show no regression: the mean p99 after the delay was 40.6 ms
