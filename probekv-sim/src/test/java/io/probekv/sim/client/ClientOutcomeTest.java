@@ -132,6 +132,16 @@ class ClientOutcomeTest extends SimClientFixture {
         .containsExactly(UNKNOWN, method == Method.RUN_IDEMPOTENT ? UNKNOWN : "OK");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void blockedPaymentWithoutARecordHasNoOutcomeAtItsRetryTimeout(Method method) {
+    AsyncTransaction holder = client.beginAsyncTransaction();
+    awaitResult(holder.getAllForUpdate(List.of(Key.of(BALANCE), Key.of(PAYMENT_ID))));
+    TransactionOptions options = TransactionOptions.DEFAULT.withRetryTimeout(Duration.ofSeconds(1));
+
+    assertThat(awaitOutcome(startDebit(method, options))).isEqualTo(UNKNOWN);
+  }
+
   @Test
   void ownRecordInALaterReadIsNotTrustedAfterItsDeadline() {
     AsyncTransaction holder = client.beginAsyncTransaction();
