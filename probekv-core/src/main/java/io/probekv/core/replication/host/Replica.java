@@ -263,11 +263,6 @@ final class Replica
     }
   }
 
-  /**
-   * Returns whether {@code from} is no member, and campaigns or leads in an epoch before an
-   * accepted loss. With the term of a reply, it could be elected by its lost membership in the new
-   * epoch.
-   */
   private boolean isRequestOfLostMembership(int from, RaftMessage message) {
     long term = hardStateStore.getTerm();
     if (message instanceof RaftMessage.VoteRequest request) {
@@ -276,8 +271,8 @@ final class Replica
         && request.header().catchUpId() == 0) {
       term = request.header().term();
     }
-    return LossEpochs.getEpoch(term) < LossEpochs.getEpoch(hardStateStore.getTerm())
-        && !log.getMembership().isMember(from);
+    return LossEpochs.isFromLostMembership(
+        from, term, hardStateStore.getTerm(), log.getMembership());
   }
 
   private void handleControlMessage(int from, RaftMessage message) {
