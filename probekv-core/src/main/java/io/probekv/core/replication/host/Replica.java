@@ -267,6 +267,10 @@ final class Replica
     long term = hardStateStore.getTerm();
     if (message instanceof RaftMessage.VoteRequest request) {
       term = request.term();
+    } else if (message instanceof RaftMessage.RecoveryRequest request
+        // An empty replica does not know who is a member.
+        && !log.getMembership().voters().isEmpty()) {
+      term = request.term();
     } else if (message instanceof RaftMessage.StreamMessage request
         && request.header().catchUpId() == 0) {
       term = request.header().term();
