@@ -414,9 +414,7 @@ final class ReplicaTable {
         && (removal == null || isAfterRemoval(request, hardState))) {
       openEmptyReplica(message.groupId()).handleMessage(from, message);
     } else if (removal != null) {
-      if (message instanceof RaftMessage.RecoveryRequest request
-          && !LossEpochs.isFromLostMembership(
-              from, request.term(), hardState.term(), removal.membership())) {
+      if (message instanceof RaftMessage.RecoveryRequest request) {
         context.loop.send(
             from,
             new RaftMessage.RecoveryReply(
