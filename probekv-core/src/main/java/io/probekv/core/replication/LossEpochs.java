@@ -34,6 +34,18 @@ public final class LossEpochs {
     return version & ((1L << INDEX_BITS) - 1);
   }
 
+  /**
+   * Returns whether a request is from no member of {@code membership}, and from an epoch before
+   * that of {@code ownTerm}. With the term of a reply, its sender could be elected by its lost
+   * membership in the new epoch. A {@code requestTerm} of 0 has no epoch.
+   */
+  public static boolean isFromLostMembership(
+      int senderId, long requestTerm, long ownTerm, Membership membership) {
+    return requestTerm != 0
+        && getEpoch(requestTerm) < getEpoch(ownTerm)
+        && !membership.isMember(senderId);
+  }
+
   public static boolean isAfterLoss(long term) {
     return term >= TERM_COUNT;
   }

@@ -263,21 +263,20 @@ final class Replica
     }
   }
 
-  /**
-   * Returns whether {@code from} is no member, and campaigns or leads in an epoch before an
-   * accepted loss. With the term of a reply, it could be elected by its lost membership in the new
-   * epoch.
-   */
   private boolean isRequestOfLostMembership(int from, RaftMessage message) {
     long term = hardStateStore.getTerm();
     if (message instanceof RaftMessage.VoteRequest request) {
+      term = request.term();
+    } else if (message instanceof RaftMessage.RecoveryRequest request
+        // An empty replica does not know who is a member.
+        && !log.getMembership().voters().isEmpty()) {
       term = request.term();
     } else if (message instanceof RaftMessage.StreamMessage request
         && request.header().catchUpId() == 0) {
       term = request.header().term();
     }
-    return LossEpochs.getEpoch(term) < LossEpochs.getEpoch(hardStateStore.getTerm())
-        && !log.getMembership().isMember(from);
+    return LossEpochs.isFromLostMembership(
+        from, term, hardStateStore.getTerm(), log.getMembership());
   }
 
   private void handleControlMessage(int from, RaftMessage message) {

@@ -402,7 +402,9 @@ final class ReplicaTable {
     }
     // Indexes repeat after an accepted loss.
     long epoch = LossEpochs.getEpoch(term);
-    return (term == 0 || epoch >= removal.lossEpoch())
+    // A sender without a term has no log, but a MembershipCheck may come from a lost one.
+    boolean hasNoLog = term == 0 && !(message instanceof RaftMessage.MembershipCheck);
+    return (hasNoLog || epoch >= removal.lossEpoch())
         && message.membershipIndex()
             > (epoch > getLossEpoch(tombstone) ? 0 : removal.commitIndex());
   }
@@ -414,7 +416,9 @@ final class ReplicaTable {
         && (removal == null || isAfterRemoval(request, hardState))) {
       openEmptyReplica(message.groupId()).handleMessage(from, message);
     } else if (removal != null) {
-      if (message instanceof RaftMessage.RecoveryRequest request) {
+      if (message instanceof RaftMessage.RecoveryRequest request
+          && !LossEpochs.isFromLostMembership(
+              from, request.term(), hardState.term(), removal.membership())) {
         context.loop.send(
             from,
             new RaftMessage.RecoveryReply(
