@@ -403,3 +403,10 @@ servers run unpaused. No assertion or limit changed, and `RAFT_QUORUM_LOSS` seed
 |---|---|
 | `7d16517`: `RaftSimulation` restarts a replaced server once | With the old file, seed 9000181 opens one disk twice, and the simulated disk throws. With the new one it passes, and still loses a quorum. Every selected disk is still wiped. All servers run when the fault starts, and one that stops as replaced schedules its own restart. No assertion changed. |
 | `51e5a9f`: `FaultSchedule` targets the sender if the receiver has not started | By reading, the old fallback was unreachable, because `getServer` throws instead of returning null. The random draws are the same, and the fault is still injected, so only runs that threw have changed. `FaultScheduleTest` passes. The seed was not replayed. |
+
+## The set-up of `stale-counter-after-trust-disk.py`
+
+**Model-labelled verdict on `7ccaaf23`, only read, by a model that did not write it: as strict in its verdict, and the old script
+was wrong** to require that server 1 wins an election whose timeouts are random (`Elector` prefers the lower id only when two
+pre-votes overlap). Only the set-up repeats, at most 5 times and before the fault, so the first verdict is final; but `leader_id != 1`
+also repeats it for a shard with no leader, which failed the old script and should still fail.
