@@ -409,4 +409,4 @@ servers run unpaused. No assertion or limit changed, and `RAFT_QUORUM_LOSS` seed
 **Model-labelled verdict on `7ccaaf23`, only read, by a model that did not write it: as strict in its verdict, and the old script
 was wrong** to require that server 1 wins an election whose timeouts are random (`Elector` prefers the lower id only when two
 pre-votes overlap). Only the set-up repeats, at most 5 times and before the fault, so the first verdict is final; but `leader_id != 1`
-also repeats it for a shard with no leader, which failed the old script and should still fail.
+also repeats it for a shard with no leader, which failed the old script and should still fail. The author then made that case fail again.
