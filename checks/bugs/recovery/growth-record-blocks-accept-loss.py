@@ -1,8 +1,10 @@
 """`accept-loss` must resume a cluster whose only surviving copy is an image from before its growth.
 
 One server grows to three. All three disks are lost, and server 1 gets its earlier image back. Servers 2 and 3 start with empty
-disks. --control deletes the growth record.
+disks. The script deletes the growth record only if the messages lead to it. --control deletes it before the start.
 """
+import re
+
 from common import *
 
 
@@ -12,6 +14,14 @@ def accept_losses(cluster):
         options = listing.split("repeat the command with ")[1].split()
         log_event(cluster.run_command("accept-loss", *options, connect=cluster[1].address))
     return wait_until(lambda: cluster[1].fetch_page("/ready")[0] == 200, 3)
+
+
+def find_growth_record(cluster):
+    """Returns the file that server 1's log names, if `accept-loss` refers to that log."""
+    if "growth record that this server's log names" not in cluster.run_command("accept-loss", connect=cluster[1].address)[1]:
+        return None
+    match = re.search(r"growth record (/\S+)", cluster[1].log_file.read_text())
+    return match and match[1]
 
 
 def run_scenario():
@@ -34,6 +44,10 @@ def run_scenario():
             shutil.rmtree(first.state_directory)
         for server in cluster.servers.values():
             server.start(seeds)
+        if not IS_CONTROL and (record_path := wait_until(lambda: find_growth_record(cluster), 30)):
+            os.remove(record_path)
+            first.stop(signal.SIGTERM)
+            first.start(seeds)
         time.sleep(6)
         wait_until(lambda: accept_losses(cluster), 25)
         if first.fetch_page("/ready")[0] != 200:
