@@ -55,6 +55,18 @@ So the cluster keeps everything that it acknowledged, and the diverged writes st
 
 **Tests.** `GrowthTest.serverThatHasRunAloneOnAnOldImageStopsAtTheFirstContact` and `recovery/diverged-sole-seed`.
 
+## No message led to the growth record
+
+**Found by** a model tester. All disks were lost, and the first server started on an image from before the growth. `accept-loss` listed nothing, and nothing said why.
+
+**Cause.** The record must block `accept-loss`, because the image's map names none of the servers that could have later commits. Only the manual said how to lift that.
+
+**Fix.** The server logs the record's path. The shard's reason, in `status` and `/ready`, gives the steps and their condition. When `accept-loss` has no loss to list, it prints each unavailable shard's reason.
+
+**Rejected.** Listing the loss at once would let an operator accept it while the other servers are merely down.
+
+**Test.** `recovery/growth-record-blocks-accept-loss` follows the messages.
+
 ## What remains
 
 Take two runs. In one, a lone server stops, and starts again after a reboot or on another machine. In the other, it is imaged at that stop, the cluster grows, and the image starts on a machine

@@ -75,6 +75,11 @@ public final class AcceptLossCommand implements Callable<Integer> {
     }
     if (stopped.isEmpty()) {
       printLine("No shard waits for the acceptance of a loss.");
+      for (ShardHealth shard : report.shards()) {
+        if (shard.state() == ShardHealth.State.UNAVAILABLE) {
+          printLine(shard.formatName() + " is unavailable: " + String.join("; ", shard.causes()));
+        }
+      }
       return 0;
     }
     stopped.forEach(shard -> printLine(shard.formatName() + ": " + shard.possibleLoss()));

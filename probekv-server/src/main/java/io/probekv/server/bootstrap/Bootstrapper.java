@@ -97,6 +97,11 @@ public final class Bootstrapper implements AutoCloseable {
         saved != null
             && saved.map().servers().size() == 1
             && growthRecord.hasGrown(saved.map().clusterId());
+    if (saved != null && isDirectoryFromBeforeGrowth) {
+      LOG.warn(
+          "The data directory is from before the cluster grew, according to the growth record {}",
+          Printable.escapeText(growthRecord.resolveFile(saved.map().clusterId()).toString()));
+    }
     copyMarker = new CopyMarker(directory.getPath(), saved, isDirectoryFromBeforeGrowth);
     if (saved != null) {
       ServerInfo server = saved.server();

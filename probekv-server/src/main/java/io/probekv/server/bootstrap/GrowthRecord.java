@@ -61,7 +61,7 @@ public final class GrowthRecord {
     }
   }
 
-  private Path resolveFile(long clusterId) {
+  Path resolveFile(long clusterId) {
     return directory.resolve("grown-" + ClusterMap.formatClusterId(clusterId));
   }
 }

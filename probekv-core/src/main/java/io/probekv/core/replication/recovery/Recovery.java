@@ -534,7 +534,9 @@ public final class Recovery {
           + " for another server or for 'probekv trust-disk'";
     }
     if (target == null && context.listener.isMapFromBeforeGrowth()) {
-      return "recovering: the disk is from before the cluster grew, and no other server has answered";
+      return "recovering: the disk is from before the cluster grew, and no other server has"
+          + " answered; if all their disks are lost, delete the growth record that this server's"
+          + " log names, restart it and run 'probekv accept-loss'";
     }
     if (target == null) {
       List<Integer> serverIds =
