@@ -88,6 +88,36 @@ class GrowingGroupTest {
     cluster.awaitConvergence();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void firstVoterLosesItsDiskAfterThePromotionOfTheSecond(boolean isCommitKnown) {
+    RaftCluster grown = new RaftCluster(new Simulator(1), 2, 64 << 10, List.of(1));
+    RaftServer first = grown.getServer(1);
+    grown.commitValue();
+    grown.changeMembership(host -> host.addLearner(RaftCluster.GROUP_ID, 2));
+    grown.waitUntil("the promotion", () -> first.getHost().promoteLearner(1, 2, 0));
+    grown.waitUntil(
+        "its commit", () -> first.findStatus().committedMembership().voters().size() == 2);
+    if (isCommitKnown) {
+      grown.runForMs(1000);
+      first.killProcess();
+      grown.getServer(2).killProcess();
+      grown.getServer(2).startProcess();
+    }
+    first.restartWithEmptyDisk();
+    grown.runForMs(10_000);
+
+    assertThat(grown.findLeader(0) != null)
+        .as("expected failure: the group stops if only the lost disk knew of the commit")
+        .isEqualTo(isCommitKnown);
+    if (!isCommitKnown) {
+      assertThat(first.acceptLoss().groupIds()).containsExactly(RaftCluster.GROUP_ID);
+    }
+    grown.commitValue();
+    grown.awaitConvergence();
+    assertThat(first.getOwner(0).getLength(0)).isEqualTo(3);
+  }
+
   @Test
   void learnerIsNotPromotedWhileAVoterHasTheBarrier() {
     cluster.commitValue();
