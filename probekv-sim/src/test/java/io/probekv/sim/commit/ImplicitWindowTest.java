@@ -75,7 +75,7 @@ final class ImplicitWindowTest extends TwoShardFixture {
   void blockedRepeatWithALaterAgeDoesNotReportThatNothingCommitted() {
     assertThat(sendAttempt(coordinator, 0, false, 120_000)).isEqualTo(OK);
     long callerAge = ((Reply.Failure) sendAttempt(coordinator, 0, true, 120_000)).age() | 1;
-    awaitValues(beginTransaction(observer).readForUpdate(firstKey));
+    awaitValues(beginTransaction(observer).readForUpdate(firstKey, cluster.findKey(1, "record")));
 
     Reply.Failure failure = (Reply.Failure) sendAttempt(coordinator, callerAge, true, 120_000);
 
