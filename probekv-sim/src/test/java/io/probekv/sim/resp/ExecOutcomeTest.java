@@ -57,11 +57,12 @@ class ExecOutcomeTest {
     assertThat(other.runCommand("GET a")).isEqualTo("1");
   }
 
-  @Test
-  void commandThatTheNetworkDelayedIsDroppedIfItsConnectionCloses() {
-    String command = "TXN.EXEC id EX 5 ADD a 1";
+  @ParameterizedTest
+  @CsvSource({"5000, 6000", "1000, 1200"})
+  void commandThatTheNetworkDelayedIsDroppedIfItsConnectionCloses(long ttlMs, long delayMs) {
+    String command = "TXN.EXEC id PX " + ttlMs + " ADD a 1";
     assertThat(other.runCommand(command)).isEqualTo("+OK");
-    resp.simulator.runForMs(6_000);
+    resp.simulator.runForMs(delayMs);
 
     var unused = client.sendCommand(command);
     resp.simulator.runForMs(100);

@@ -4,7 +4,7 @@ import io.probekv.protocol.retry.RecordDeadline;
 
 /**
  * Finds the commands of one connection that the network may have delayed beyond their record's
- * window. If their client has given up, the end of the connection follows them closely. See
+ * window or TTL. If their client has given up, the end of the connection follows them closely. See
  * journal/record-deadline.md.
  */
 final class IdleGaps {
@@ -31,8 +31,7 @@ final class IdleGaps {
 
   /** Returns when the last command may start, if its record has {@code recordTtlMs}. */
   long getEarliestStartMs(long recordTtlMs) {
-    return recordTtlMs > 0 && gapMs >= RecordDeadline.computeWindowMs(recordTtlMs, 0)
-        ? gapEndMs + CLOSE_WAIT_MS
-        : NO_DELAY;
+    long minGapMs = Math.min(recordTtlMs, RecordDeadline.computeWindowMs(recordTtlMs, 0));
+    return recordTtlMs > 0 && gapMs >= minGapMs ? gapEndMs + CLOSE_WAIT_MS : NO_DELAY;
   }
 }
