@@ -25,6 +25,11 @@ final class ClusterTimeEstimate {
     receivedMicros = nowMicros;
   }
 
+  /** Makes the estimate unusable until the next reading. It remains a lower bound. */
+  void markOutdated() {
+    requestedMicros -= MAX_AGE_MICROS;
+  }
+
   boolean isUsable(long nowMicros) {
     return timestamp != TxnReply.Pong.UNSET_TIMESTAMP
         && nowMicros - requestedMicros < MAX_AGE_MICROS;

@@ -1,6 +1,7 @@
 package io.probekv.transport;
 
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.RequestException;
 import io.probekv.protocol.client.CommitWindow;
 import io.probekv.protocol.client.Reply;
@@ -311,6 +312,11 @@ public final class Connection implements Transport.Listener {
     }
     PendingRequest pending = pendingRequests.remove(requestId);
     if (pending != null) {
+      if (reply instanceof Reply.Failure failure
+          && failure.message().endsWith(IdempotencyRecord.MAY_HAVE_EXPIRED)) {
+        // The cluster's time may have jumped since the last ping.
+        clusterTime.markOutdated();
+      }
       pending.callback().accept(reply);
     }
   }

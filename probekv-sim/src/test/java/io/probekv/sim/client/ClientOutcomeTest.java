@@ -10,6 +10,7 @@ import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.SimProcess;
@@ -78,6 +79,24 @@ class ClientOutcomeTest extends SimClientFixture {
 
     assertThat(awaitOutcome(call)).isIn(ttlMs < 5_000 ? List.of("OK", UNKNOWN) : List.of("OK"));
     assertThat(readDebitCount()).isBetween(call.isCompletedExceptionally() ? 0L : 1L, 1L);
+  }
+
+  @Test
+  void executesCommitAfterJumpsOfTheClustersTime() {
+    int leaderId = cluster.getLeaderId(1);
+    long timeMicros = cluster.getLeader(1).getProcess().getLoop(0).getWallClockMicros();
+    Operations debit = new Operations().add(BALANCE, -1);
+    // A retry can choose a new connection, whose estimate is current.
+    for (int index = 1; index <= 5; index++) {
+      var reading =
+          new PlacementMessage.ClockReading(timeMicros + index * 60_000_000L, true, false);
+      cluster.getNetwork().deliverMessage(new Envelope(leaderId % 3 + 1, leaderId, reading));
+      simulator.runForMs(100);
+
+      assertThat(awaitOutcome(client.executeAsync(PAYMENT_ID + index, withTtl(5_000), debit)))
+          .isEqualTo("OK");
+    }
+    assertThat(readDebitCount()).isEqualTo(5);
   }
 
   @Test
