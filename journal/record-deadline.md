@@ -10,8 +10,8 @@ retry's record had expired, because all its timeouts were relative.
 **Fix.** A call whose record expires has a deadline, `RecordDeadline`: half of the TTL after its start, less 0.5 s for the clock difference.
 
 - `runIdempotent` locks the record first, so the client checks the deadline when that read returns. A late commit needs that lock.
-- An `Execute` carries the deadline in the cluster's time, and each shard checks it when the prepare has all its locks. A client's
-  connection gets a lower bound of that time from a ping.
+- An `Execute` carries the deadline in the cluster's time, which its coordinator checks [under the record's lock](deadline-with-unsynchronized-clocks.md),
+  and each shard when the prepare has all its locks. A client's connection gets a lower bound of that time from a ping.
 - The deadline is at least 2 s away, so that a TTL of 1 ms still works. After an unknown outcome it moves to before the first
   record's earliest expiry, and a retry keeps the record until the earlier attempts' deadline. Without a fault, records expire on time.
 
@@ -21,7 +21,7 @@ A RESP server cannot know how long a command was in its socket. After a pause of
 | Rejected | Why |
 |---|---|
 | A minimum TTL, or only ending the retries | A longer pause has the same effect. |
-| A check at the coordinator | The prepare can still wait for a lock, or arrive late. |
+| A check at the coordinator, without the record's lock | The prepare can still wait for a lock, or arrive late. |
 | A deadline of a whole TTL | The caller's resend, 1 s after the first copy, would then retry for 1 s beyond that copy's record. |
 | A deadline for each attempt | A cut-off server's attempts all fail definitely, while a resend commits elsewhere. |
 | A timestamp in every `Pong` | Clients from before 1.0.0 cannot read an added component, so the ping must ask for it. |
@@ -60,7 +60,7 @@ A model tester then got `LOCK_TIMEOUT` for a committed payment, because its reco
 `PauseMonitor` alone was rejected for old clients, because it sees neither a delay in the network nor a late retry.
 
 **A delay in the network.** A client that gives up closes its connection, so a delayed `TXN.EXEC` is followed by the connection's end, within a
-round trip. The server started the command first, and its commit won the race. A command that follows a gap of its whole window now waits for
+round trip. The server started the command first, and its commit won the race. A command that follows a gap of its whole window, or of a shorter TTL, now waits for
 up to 250 ms (`IdleGaps`), and is dropped if the connection ends. That is a quarter of its `TIMEOUT` at most.
 
 Dating every command to its connection's previous one was rejected. An idle connection's payments would all get `OUTCOME_UNKNOWN` first, a pool
@@ -75,6 +75,11 @@ a refused one and its resend. A client that gets no reply may send that same seq
 that answers TCP's keep-alives, later delivers each copy at the time at which the first client sent it.
 An abandoned `TXN.BEGIN IDEMPOTENCY` is safe, because its commit needs the token. The same argument covers two calls of a 1.0.0 client, and its `runIdempotent`
 retrying after the TTL: a retry after a lost connection equals a new call.
+
+A second review looked for ways around the argument's premises, and found none. It uses no clock, so locking the record first changes nothing. A digest that outlives
+the record only moves the limit, unless it stays for ever, and then `EX` frees neither the space nor the key. Refusing the first command after every idle gap is one of
+the sequences above. TCP's timestamps and acknowledgements end at a proxy. A send time in the command would help only callers that supply it,
+and those can already omit `EX` or use `TXN.BEGIN IDEMPOTENCY`.
 
 **Cost.** The first `TXN.EXEC` after an idle time of half its TTL, or 5 minutes, takes up to 250 ms longer. A call with a TTL of 5 s gives up after 2 s, with `OUTCOME_UNKNOWN`. Requests and prepares with a deadline are 15 to 25 bytes
 longer. Their connection pings every 10 s, and after a minute without such a request, the next one waits for a ping. An `execute` of a 1.0.0 client with

@@ -32,6 +32,9 @@ public final class ClientSession extends Session {
 
   private final OperationDigest operationDigest;
 
+  /** The highest difference between the cluster's time and the monotonic clock so far. */
+  private long clockOffsetMicros = Long.MIN_VALUE / 2;
+
   ClientSession(
       TransactionTable table,
       BiConsumer<TxnRequest.TryLock, Consumer<Reply>> localShards,
@@ -197,12 +200,19 @@ public final class ClientSession extends Session {
     return timestamp < 0 ? null : new WallClockSample(timestamp, wallClockMicros - timestamp);
   }
 
-  /** Returns a lower bound of the cluster's time. */
+  /**
+   * Returns the cluster's time. Between two calls it rises by at least the elapsed time, also while
+   * the hybrid clock is ahead of its physical time and stands still.
+   */
   long readClusterTime() {
     HybridClock clock = context.clock();
-    return Math.max(
-        TxnReply.Pong.UNSET_TIMESTAMP,
+    long timestamp =
         Math.max(
-            clock.getPhysicalMicros(), clock.getLatestTimestamp() - HybridClock.MAX_LEAD_MICROS));
+            clock.getPhysicalMicros(), clock.getLatestTimestamp() - HybridClock.MAX_LEAD_MICROS);
+    long monotonicMicros = context.loop().readMonotonicMicros();
+    if (timestamp > TxnReply.Pong.UNSET_TIMESTAMP) {
+      clockOffsetMicros = Math.max(clockOffsetMicros, timestamp - monotonicMicros);
+    }
+    return Math.max(TxnReply.Pong.UNSET_TIMESTAMP, monotonicMicros + clockOffsetMicros);
   }
 }

@@ -15,6 +15,7 @@ import io.probekv.protocol.client.StoredOutcomes;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.retry.RecordDeadline;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -27,11 +28,16 @@ import org.jspecify.annotations.Nullable;
  * absent. If any condition fails, a second transaction locks that key, and returns the outcome that
  * it holds or stores the decline. Every reply is therefore the stored outcome.
  *
- * <p>If the record expires, the commit has a deadline. Shards of release 1.0.0 ignore it, so it
- * also limits the commit's timeout.
+ * <p>If the record expires, the attempt has a deadline, which another server's clock cannot judge.
+ * It then locks the key first, and checks the deadline on this server's clock when that read
+ * returns. A commit needs that lock, however late it arrives. Shards check the deadline too, since
+ * a suspended machine's clock stands still. See journal/deadline-with-unsynchronized-clocks.md.
  */
 final class Execution {
   private static final int RECORD_READ_TIMEOUT_MS = 1_000;
+
+  /** The part of {@link RecordDeadline#CLOCK_MARGIN_MS} that the reply to a read may take. */
+  private static final int MAX_REPLY_DELAY_MS = 100;
 
   private final ClientSession session;
   private final Loop loop;
@@ -78,8 +84,10 @@ final class Execution {
   void start() {
     if (ImplicitWindows.needsAge(request)) {
       session.sendReply(requestId, ImplicitWindows.assignAge(session.readClusterTime()));
-    } else if (getRemainingMs() > 0) {
+    } else if (deadlineTimestamp == 0) {
       commitOperations(/* isRecordLocked= */ false);
+    } else if (getRemainingMs() > 0) {
+      lockRecord(request.begin().withoutUncommittedReads().limitTimeout(getRemainingMs()), null);
     } else {
       reportStoredOutcomeOr(createDeadlineFailure());
     }
@@ -111,12 +119,13 @@ final class Execution {
             .begin()
             .createFollowUp(0, loop.getMonotonicMs() - startMs)
             .limitTimeout(RECORD_READ_TIMEOUT_MS);
+    long maxReadMs = loop.getMonotonicMs() + MAX_REPLY_DELAY_MS;
     submitStep(
         new TxnRequest.Get(List.of(key), options.timeoutMs()),
         reply -> {
           if (!(reply instanceof TxnReply.Values stored) || stored.values().get(0) == null) {
             sendReply(failure);
-          } else if (outlivesEarlierAttempts(stored.getTtlMs(0))) {
+          } else if (outlivesEarlierAttempts(stored.getTtlMs(0), maxReadMs)) {
             sendReply(
                 decodeOutcome(Objects.requireNonNull(stored.values().get(0)), stored.getKind(0)));
           } else if (ImplicitWindows.isWindowMissing(request)) {
@@ -130,8 +139,10 @@ final class Execution {
         });
   }
 
-  private boolean outlivesEarlierAttempts(long ttlMs) {
-    return ttlMs == 0 || ttlMs >= minRecordTtlMs - (loop.getMonotonicMs() - startMs);
+  /** A shard may have read {@code ttlMs} long before its reply came, at {@code maxReadMs}. */
+  private boolean outlivesEarlierAttempts(long ttlMs, long maxReadMs) {
+    long readMs = Math.min(loop.getMonotonicMs(), maxReadMs);
+    return ttlMs == 0 || ttlMs >= minRecordTtlMs - (readMs - startMs);
   }
 
   private Reply decodeOutcome(byte[] value, ValueKind kind) {
@@ -149,17 +160,20 @@ final class Execution {
       buffer.append(createWrite(/* declineMessage= */ null));
       request.operations().forEach(buffer::append);
     } catch (RequestException e) {
-      onCommitReply(new Reply.Failure(e.getCode(), e.getMessage(), request.begin().age(), null));
+      var failure = new Reply.Failure(e.getCode(), e.getMessage(), request.begin().age(), null);
+      if (!isRecordLocked) {
+        onCommitReply(failure);
+      } else if (failure.code() == ErrorCode.CONDITION_FAILED) {
+        storeDecline(failure);
+      } else {
+        commitAndReply(List.of(), failure);
+      }
       return;
     }
     submitCommit(
         new TxnRequest.Commit(
             request.handle(),
-            isRecordLocked
-                ? null
-                : deadlineTimestamp == 0
-                    ? request.begin()
-                    : request.begin().limitTimeout(getRemainingMs()),
+            isRecordLocked ? null : request.begin(),
             buffer.getWrites(),
             buffer.getConditions()),
         reply -> onCommitReply(reply.restoreOperation(buffer)));
@@ -167,18 +181,16 @@ final class Execution {
 
   private void onCommitReply(Reply reply) {
     if (reply instanceof Reply.Failure decline && decline.code() == ErrorCode.CONDITION_FAILED) {
-      TxnOptions options =
-          request.begin().createFollowUp(decline.age(), loop.getMonotonicMs() - startMs);
-      submitStep(
-          new TxnRequest.Read(request.handle(), options, true, List.of(request.idempotencyKey())),
-          read -> {
-            if (read instanceof TxnReply.Values values) {
-              onRecordRead(values, decline);
-            } else {
-              sendReply(read);
-            }
-          });
-    } else if (!(reply instanceof Reply.Failure failure)) {
+      lockRecord(
+          request.begin().createFollowUp(decline.age(), loop.getMonotonicMs() - startMs), decline);
+    } else {
+      reportResult(reply);
+    }
+  }
+
+  /** Reports {@code reply}, or the stored outcome if it is a failure to get a lock in time. */
+  private void reportResult(Reply reply) {
+    if (!(reply instanceof Reply.Failure failure)) {
       sendReply(reply);
     } else if (failure.code() == ErrorCode.TXN_TIMEOUT && getRemainingMs() <= 0) {
       reportStoredOutcomeOr(createDeadlineFailure());
@@ -190,26 +202,47 @@ final class Execution {
     }
   }
 
-  private void onRecordRead(TxnReply.Values values, Reply.Failure decline) {
+  /** {@code decline} is null before the first commit of the operations. */
+  private void lockRecord(TxnOptions options, Reply.@Nullable Failure decline) {
+    long maxReadMs = loop.getMonotonicMs() + MAX_REPLY_DELAY_MS;
+    submitStep(
+        new TxnRequest.Read(request.handle(), options, true, List.of(request.idempotencyKey())),
+        read -> {
+          if (read instanceof TxnReply.Values values) {
+            onRecordRead(values, maxReadMs, decline);
+          } else {
+            reportResult(read);
+          }
+        });
+  }
+
+  private void onRecordRead(
+      TxnReply.Values values, long maxReadMs, Reply.@Nullable Failure decline) {
     byte[] value = values.values().get(0);
     if (value != null) {
-      reportStoredValue(value, values.getKind(0), values.getTtlMs(0));
+      reportStoredValue(value, values.getKind(0), values.getTtlMs(0), maxReadMs);
     } else if (getRemainingMs() <= 0) {
       commitAndReply(List.of(), createDeadlineFailure());
+    } else if (decline == null) {
+      commitOperations(/* isRecordLocked= */ true);
     } else if (hasRecordCondition
         && decline.message().equals(recordAbsent.findViolation(new byte[0]))) {
       // Either the record has just been removed, or the key of a false condition prints like it.
       commitOperations(/* isRecordLocked= */ true);
     } else {
-      commitAndReply(List.of(createWrite(decline.message())), decline);
+      storeDecline(decline);
     }
   }
 
+  private void storeDecline(Reply.Failure decline) {
+    commitAndReply(List.of(createWrite(decline.message())), decline);
+  }
+
   /** The reply stays true only if the value outlives every attempt that can still commit. */
-  private void reportStoredValue(byte[] value, ValueKind kind, long ttlMs) {
+  private void reportStoredValue(byte[] value, ValueKind kind, long ttlMs, long maxReadMs) {
     Key key = request.idempotencyKey();
     Reply outcome = decodeOutcome(value, kind);
-    if (outlivesEarlierAttempts(ttlMs)) {
+    if (outlivesEarlierAttempts(ttlMs, maxReadMs)) {
       commitAndReply(List.of(), outcome);
     } else if (outcome instanceof Reply.Failure failure && kind != ValueKind.RECORD) {
       commitAndReply(List.of(), Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, failure.message()));
@@ -222,7 +255,7 @@ final class Execution {
   private void commitAndReply(List<Write> writes, Reply outcome) {
     submitCommit(
         new TxnRequest.Commit(request.handle(), null, writes),
-        reply -> sendReply(reply instanceof Reply.Ok ? outcome : reply));
+        reply -> reportResult(reply instanceof Reply.Ok ? outcome : reply));
   }
 
   private Write createWrite(@Nullable String declineMessage) {

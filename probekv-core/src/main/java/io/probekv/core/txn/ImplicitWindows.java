@@ -1,6 +1,7 @@
 package io.probekv.core.txn;
 
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.client.CommitWindow;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
@@ -59,7 +60,12 @@ final class ImplicitWindows {
     long remainingMs =
         (isAssigned ? windowMs : Math.max(MIN_CALLER_AGE_WINDOW_MS, request.recordTtlMs() / 2))
             - (nowTimestamp - startTimestamp) / 1000;
-    long minRecordTtlMs = Math.max(0, remainingMs + RecordDeadline.CLOCK_MARGIN_MS);
+    // The age of a server that is ahead keeps the call's attempts valid for that much longer.
+    long ageLeadMs = (age - startTimestamp) / 1000;
+    long minRecordTtlMs =
+        Math.max(
+            0,
+            Math.min(Limits.MAX_TTL_MS, remainingMs + ageLeadMs + RecordDeadline.CLOCK_MARGIN_MS));
     return isAssigned
         ? new CommitWindow(startTimestamp, windowMs, minRecordTtlMs)
         : new CommitWindow(0, Math.min(remainingMs, windowMs - unreadMs), minRecordTtlMs);

@@ -45,6 +45,10 @@ public record TxnOptions(
         readOnly, inheritedAge, lockTimeoutMs, label, idempotent, false, remainingMs);
   }
 
+  public TxnOptions withoutUncommittedReads() {
+    return new TxnOptions(readOnly, age, lockTimeoutMs, label, idempotent, false, timeoutMs);
+  }
+
   /** Creates the options of an attempt without a deadline. */
   public TxnOptions(
       boolean readOnly,

@@ -35,6 +35,20 @@ final class ImplicitWindowTest extends TwoShardFixture {
   }
 
   @Test
+  void delayedAttemptWithTheAgeOfAServerThatIsAheadDoesNotApplyAgain() {
+    SimServer ahead = getLeader(2);
+    ahead.setClockSkewMs(60_000);
+    long age = ((Reply.Failure) sendAttempt(ahead, 0, true, 5_000)).age();
+    ahead.kill();
+    assertThat(sendAttempt(coordinator, age, true, 5_000)).isEqualTo(OK);
+    simulator.runForMs(9_000);
+
+    sendAttempt(observer, age, true, 5_000);
+
+    assertThat(readBothKeys()).containsExactly("1", null);
+  }
+
+  @Test
   void callWithoutRetriesCommitsInItsOnlyAttempt() {
     assertThat(sendAttempt(coordinator, 0, false, 5_000)).isEqualTo(OK);
   }
