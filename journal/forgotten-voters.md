@@ -20,4 +20,4 @@ A recovering voter's `MembershipCheck` has no term, and created just such a repl
 **What remains.** A quorum of the lost membership that is cut off from the others serves its own clients until the first contact. It has seen no fault, so it cannot know of the acceptance.
 A server that runs 1.0.0 still answers with the new term.
 
-**Test.** `QuorumLossTest.votersOfTheLostLogAreRemovedWhenTheyReturn`, and `checks/bugs/recovery/tombstone-gives-term-to-lost-voters.py`.
+**Test.** `QuorumLossTest.votersOfTheLostLogAreRemovedWhenTheyReturn` and `rebootedVotersOfTheLostLogDoNotGetTheNewTerm`, and `checks/bugs/recovery/tombstone-gives-term-to-lost-voters.py`.

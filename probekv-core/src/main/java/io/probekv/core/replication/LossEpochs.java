@@ -1,6 +1,7 @@
 package io.probekv.core.replication;
 
 import io.probekv.protocol.cluster.Membership;
+import io.probekv.protocol.peer.RaftMessage;
 
 /**
  * A group's terms are divided into epochs, and each accepted loss starts a later one. Log indexes
@@ -44,6 +45,17 @@ public final class LossEpochs {
     return requestTerm != 0
         && getEpoch(requestTerm) < getEpoch(ownTerm)
         && !membership.isMember(senderId);
+  }
+
+  /** Returns 0 if {@code message} has no term. */
+  public static long getSenderTerm(RaftMessage.ToMember message) {
+    if (message instanceof RaftMessage.Append append) {
+      return append.header().term();
+    }
+    if (message instanceof RaftMessage.VoteRequest request) {
+      return request.term();
+    }
+    return message instanceof RaftMessage.RecoveryRequest request ? request.term() : 0;
   }
 
   public static boolean isAfterLoss(long term) {

@@ -2,6 +2,7 @@ package io.probekv.sim.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.Simulator;
@@ -108,27 +109,7 @@ class QuorumLossTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void votersOfTheLostLogAreRemovedWhenTheyReturn(boolean areRemovalsDelayed) {
-    survivor.killProcess();
-    // The lost log gets the higher indexes, without a value that would be applied again.
-    for (int i = 0; i < 20; i++) {
-      cluster.waitUntil("a learner", () -> first.getHost().addLearner(1, 6));
-      cluster.waitUntil("its removal", () -> first.getHost().removeMember(1, 6));
-    }
-    cluster.waitUntil("the learner", () -> first.getHost().addLearner(1, 4));
-    cluster.waitUntil("the promotion", () -> first.getHost().promoteLearner(1, 4, 2));
-    cluster.waitUntil("the removal", () -> first.getHost().removeMember(1, 2));
-    cluster.waitUntil("the learner", () -> first.getHost().addLearner(1, 5));
-    cluster.waitUntil("the promotion", () -> first.getHost().promoteLearner(1, 5, 1));
-    cluster.transferLeadership(4);
-    cluster.waitUntil("the removal", () -> cluster.getServer(4).getHost().removeMember(1, 1));
-    cluster.runForMs(1000);
-    List<RaftServer> absent = List.of(cluster.getServer(4), cluster.getServer(5));
-    cluster.servers.forEach(RaftServer::killProcess);
-    cluster.runForMs(1000);
-    first.restartWithEmptyDisk();
-    second.restartWithEmptyDisk();
-    survivor.startProcess();
-    checkGroupStopsUntilLossIsAccepted(1);
+    List<RaftServer> absent = acceptLossWithoutTheNewVoters();
     RaftServer leader = cluster.awaitLeader(0);
     long term = leader.findStatus().term();
 
@@ -152,6 +133,60 @@ class QuorumLossTest {
     assertThat(cluster.findLeader(0)).isSameAs(leader);
     cluster.commitValue();
     cluster.awaitConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebootedVotersOfTheLostLogDoNotGetTheNewTerm(boolean isSurvivorRemoved) {
+    List<RaftServer> absent = acceptLossWithoutTheNewVoters();
+    if (isSurvivorRemoved) {
+      cluster.getServer(6).startProcess();
+      cluster.changeMembership(host -> host.addLearner(1, 6));
+      cluster.changeMembership(host -> host.promoteLearner(1, 6, 3));
+      if (survivor.leadsSlot(0)) {
+        cluster.transferLeadership(6);
+      }
+      cluster.removeMember(3);
+      cluster.waitUntil("the tombstone", () -> survivor.findStatus() == null);
+    }
+    Runnable allowRemovals =
+        cluster.network.addFilter(sent -> !(sent.message() instanceof RaftMessage.Removed));
+    absent.forEach(RaftServer::losePower);
+    absent.forEach(RaftServer::startProcess);
+    cluster.runForMs(5000);
+
+    assertThat(absent).noneMatch(server -> LossEpochs.isAfterLoss(server.findStatus().term()));
+    allowRemovals.run();
+    cluster.runForMs(5000);
+    assertThat(absent).noneMatch(server -> server.hasRole(Role.LEADER));
+    cluster.commitValue();
+    cluster.awaitConvergence();
+  }
+
+  /** Returns the stopped servers 4 and 5, which have replaced 1 and 2 in the lost log. */
+  private List<RaftServer> acceptLossWithoutTheNewVoters() {
+    survivor.killProcess();
+    // The lost log gets the higher indexes, without a value that would be applied again.
+    for (int i = 0; i < 20; i++) {
+      cluster.waitUntil("a learner", () -> first.getHost().addLearner(1, 6));
+      cluster.waitUntil("its removal", () -> first.getHost().removeMember(1, 6));
+    }
+    cluster.waitUntil("the learner", () -> first.getHost().addLearner(1, 4));
+    cluster.waitUntil("the promotion", () -> first.getHost().promoteLearner(1, 4, 2));
+    cluster.waitUntil("the removal", () -> first.getHost().removeMember(1, 2));
+    cluster.waitUntil("the learner", () -> first.getHost().addLearner(1, 5));
+    cluster.waitUntil("the promotion", () -> first.getHost().promoteLearner(1, 5, 1));
+    cluster.transferLeadership(4);
+    cluster.waitUntil("the removal", () -> cluster.getServer(4).getHost().removeMember(1, 1));
+    cluster.runForMs(1000);
+    List<RaftServer> absent = List.of(cluster.getServer(4), cluster.getServer(5));
+    cluster.servers.forEach(RaftServer::killProcess);
+    cluster.runForMs(1000);
+    first.restartWithEmptyDisk();
+    second.restartWithEmptyDisk();
+    survivor.startProcess();
+    checkGroupStopsUntilLossIsAccepted(1);
+    return absent;
   }
 
   @Test

@@ -83,8 +83,11 @@ final class Replica
   private @Nullable Recovery recovery;
   private @Nullable LeaderState leader;
 
-  /** The newest membership that, according to a peer, includes this server. */
-  private long reportedMembershipIndex;
+  /**
+   * The newest membership that, according to a peer, includes this server. It has the sender's loss
+   * epoch, because indexes repeat after an accepted loss.
+   */
+  private long reportedMembershipVersion;
 
   private boolean isClosed;
 
@@ -168,7 +171,8 @@ final class Replica
         log.getMembership().isMember(context.serverId)
             ? log.getMembership()
             : log.getCommittedMembership();
-    return reportedMembershipIndex > index
+    return reportedMembershipVersion
+            > LossEpochs.encodeVersion(removal.lossEpoch() * LossEpochs.TERM_COUNT, index)
         || (membership.isMember(context.serverId) && membership.index() > index);
   }
 
@@ -239,7 +243,10 @@ final class Replica
       return;
     }
     if (message instanceof RaftMessage.ToMember request) {
-      reportedMembershipIndex = Math.max(reportedMembershipIndex, request.membershipIndex());
+      long term = LossEpochs.getSenderTerm(request);
+      reportedMembershipVersion =
+          Math.max(
+              reportedMembershipVersion, LossEpochs.encodeVersion(term, request.membershipIndex()));
       if (recovery != null) {
         recovery.addHint(from);
       }

@@ -392,14 +392,7 @@ final class ReplicaTable {
   /** Returns whether {@code message} has a later membership than that of {@code tombstone}. */
   private static boolean isAfterRemoval(RaftMessage.ToMember message, HardState tombstone) {
     RaftMessage.Removed removal = Objects.requireNonNull(tombstone.tombstone());
-    long term = 0;
-    if (message instanceof RaftMessage.Append append) {
-      term = append.header().term();
-    } else if (message instanceof RaftMessage.VoteRequest request) {
-      term = request.term();
-    } else if (message instanceof RaftMessage.RecoveryRequest request) {
-      term = request.term();
-    }
+    long term = LossEpochs.getSenderTerm(message);
     // Indexes repeat after an accepted loss.
     long epoch = LossEpochs.getEpoch(term);
     // A sender without a term has no log, but a MembershipCheck may come from a lost one.
