@@ -34,7 +34,7 @@ class Commit:
         self.id, self.timestamp, self.writes, self.call, self.attempt, self.acknowledged_at = commit_id, timestamp, writes, None, None, math.inf
 
 
-def evaluate_operations(operations, stored, has_ttl, deletes_only_existing=False):
+def evaluate_operations(operations, stored, has_ttl):
     """Runs the operations on one key. matches is false if a recorded result differs; fails is true for a CONDITION_FAILED."""
     value, fails, is_written = stored, False, False
     for name, _, *arguments in operations:
@@ -56,7 +56,7 @@ def evaluate_operations(operations, stored, has_ttl, deletes_only_existing=False
         else:
             applies = value is None if name == "SETNX" else has_ttl if name == "PERSIST" else value is not None
             results, expected = arguments[name in ("SETNX", "PEXPIRE"):], str(int(applies))
-            if name != "EXISTS" and (applies or (name == "DEL" and not deletes_only_existing)):
+            if name != "EXISTS" and (applies or name == "DEL"):
                 value, has_ttl, is_written = None if name == "DEL" else arguments[0] if name == "SETNX" else value, name == "PEXPIRE", True
         if results and results[0] != expected:
             return Evaluation(False, fails, value, has_ttl, is_written)
@@ -201,7 +201,7 @@ class ReplayChecker:
                 while key in written_keys and versions[index].commit is not commit:
                     index -= 1
                 before, after = (versions[index - 1], versions[index]) if key in written_keys else (versions[index], None)
-                results = [evaluate_operations(operations, *state, commit.call["kind"] == "resp_multi") for state in [(before.value, before.ttl_ms > 0)] + [(None, False)] * (before.ttl_ms > 0)]
+                results = [evaluate_operations(operations, *state) for state in [(before.value, before.ttl_ms > 0)] + [(None, False)] * (before.ttl_ms > 0)]
                 # Overflow is checked only on the sum of a transaction's adds.
                 is_valid = [result.matches and (not result.fails or (len(before.value or "") > 18 and len(operations) > 1)) and result.is_written == bool(after)
                             and (not after or (result.value, result.has_ttl) == (after.value, after.ttl_ms > 0)) for result in results]
