@@ -153,11 +153,8 @@ public final class DataCommandParser {
             Access.READ_FOR_UPDATE,
             keys,
             (states, buffer) -> {
-              for (int i = 0; i < keys.size(); i++) {
-                if (states.get(i).exists()) {
-                  buffer.append(new Write.Delete(keys.get(i)));
-                }
-              }
+              // An absent key too: a restore that has yet to load it must find the delete.
+              keys.forEach(key -> buffer.append(new Write.Delete(key)));
               return countPresent(states);
             })
         .withoutValues();

@@ -59,7 +59,8 @@ final class ExpiryCommands {
           boolean applies =
               state.exists()
                   && requirements.stream().allMatch(option -> option.isMet(state.ttlMs(), ttlMs));
-          if (applies && ttlMs <= 0) {
+          // Without requirements it is a DEL, which writes an absent key too.
+          if (ttlMs <= 0 && (applies || requirements.isEmpty())) {
             buffer.append(new Write.Delete(key));
           } else if (applies) {
             rewriteValue(buffer, key, state, ttlMs);
