@@ -45,6 +45,14 @@ It now waits before it takes a range (`lockedKeyDelaysNoOtherRange`).
 A model tester also deleted a key during the first comparison of a resumed run that had no cursor, and the load wrote it again. The monitor now starts before that comparison
 (`resume-after-load-undoes-delete.py`).
 
-**Open.** A model tester found two writes that the load's reader misses, because it matches only deletes: a write whose TTL ends before its key is loaded
-(`restore-undoes-expired-write.py`), and a plain `DEL` of the absent key, which answers 0 (`restore-undoes-plain-delete.py`). No fix was tried.
-For the first, the reader could refuse any commit without a write to the marker, but a prefix hides those writes from it.
+**A write that expired before the key's load.** A model tester set an unloaded key with a short TTL (`restore-undoes-expired-write.py`). The load's reader matched
+only deletes, and the load found the key absent. The reader now refuses every commit that is not the load's. Each commit of the load, by any run, also writes to the marker.
+A prefix hides that write, so `LoadCommits` then finds the commit's id in a second subscription, to the marker's keys. One subscription without a prefix was rejected: on a busy
+cluster it could fall behind for good. Expiry is not in the feed, so it causes no refusal.
+
+**A plain `DEL` of an unloaded key.** A model tester saw it answer 0 and write nothing (`restore-undoes-plain-delete.py`). It now writes the delete, like `TXN.EXEC` and the
+Java client, and so does `EXPIRE` with a lifetime of 0 or less and no option. Writing only during a restore would need a read of the marker's shard in every `DEL`.
+The costs are a log write and a feed entry for each absent key. The server of the RESP connection must be upgraded. A conditional command such as `SET XX`, which replies
+that it did nothing, is a read of partial data.
+
+Tests: `RestoreProcessTest.expiredWriteToAKeyThatIsNotLoadedFailsTheResumption`, `plainDeleteOfAKeyThatIsNotLoadedFailsTheResumption`.

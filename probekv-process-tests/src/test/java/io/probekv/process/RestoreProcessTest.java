@@ -33,6 +33,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.Jedis;
 
 /** A restore succeeds only if the cluster then equals the backup, and it replaces no key. */
 @Timeout(120)
@@ -225,6 +227,42 @@ final class RestoreProcessTest {
     assertThat(client.get(LAST_KEY.toString())).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "account:"})
+  void expiredWriteToAKeyThatIsNotLoadedFailsTheResumption(String prefix) throws Exception {
+    killRestoreAfterFirstBatch(backupFile, "--prefix", prefix);
+    client.write(List.of(createPut(LAST_KEY, 1)));
+    await().until(() -> client.get(LAST_KEY.toString()) == null);
+
+    assertThat(runRestore("--resume", "--prefix", prefix).assertExitCode(1).errors())
+        .contains(LAST_KEY + " was written");
+    assertThat(client.get(LAST_KEY.toString())).isNull();
+  }
+
+  @Test
+  void resumptionWithAPrefixAcceptsTheEarlierRunsCommitsAndWritesToOtherKeys() throws Exception {
+    killRestoreAfterFirstBatch(backupFile, "--prefix", "account:");
+    client.write(List.of(createPut(Key.of("other"), 0)));
+    client.write(List.of(new Write.Delete(Key.of("other"))));
+
+    runRestore("--resume", "--prefix", "account:").assertExitCode(0);
+    assertClusterEqualsBackup();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void plainDeleteOfAKeyThatIsNotLoadedFailsTheResumption(boolean usesExpire) throws Exception {
+    killRestoreAfterFirstBatch(backupFile);
+    try (Jedis jedis = new Jedis(HostAndPort.from(cluster.getServer(1).respAddress()))) {
+      String key = LAST_KEY.toString();
+      assertThat(usesExpire ? jedis.expire(key, 0) : jedis.del(key)).isZero();
+    }
+
+    assertThat(runRestore("--resume").assertExitCode(1).errors())
+        .contains(LAST_KEY + " was written");
+    assertThat(client.get(LAST_KEY.toString())).isNull();
+  }
+
   @Test
   void lockedKeyDelaysNoOtherRange() {
     CompletableFuture<CommandResult> restore;
@@ -338,10 +376,12 @@ final class RestoreProcessTest {
     return file;
   }
 
-  private static void killRestoreAfterFirstBatch(Path file) throws Exception {
+  private static void killRestoreAfterFirstBatch(Path file, String... options) throws Exception {
     try (Transaction blocker = client.beginTransaction()) {
       blocker.getForUpdate(LAST_KEY);
-      Process restore = createProcess("restore", file.toString()).start();
+      ProcessBuilder builder = createProcess("restore", file.toString());
+      builder.command().addAll(List.of(options));
+      Process restore = builder.start();
       try {
         waitUntilFirstBatchCommits(blocker);
       } finally {

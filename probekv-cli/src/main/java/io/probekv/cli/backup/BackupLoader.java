@@ -140,7 +140,7 @@ final class BackupLoader {
     }
     return transaction
         .getAllForUpdate(keys)
-        // An application may have deleted an absent key before these locks.
+        // An application may have deleted an absent key, or let it expire, before these locks.
         .thenCompose(
             values ->
                 deleteCheck

@@ -108,7 +108,7 @@ final class RestoreMarker {
     return Key.of(progressPrefix.toString() + rangeIndex);
   }
 
-  /** Until the load ends, it holds a timestamp up to which no application has deleted a key. */
+  /** Until the load ends, it holds a timestamp up to which no application has written a key. */
   Key getCursorKey() {
     return cursorKey;
   }

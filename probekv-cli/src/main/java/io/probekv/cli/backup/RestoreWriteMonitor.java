@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds in the change feed the writes to restored keys that follow the load. The comparison reads
- * each range at its own snapshot, so it cannot see those after that snapshot. It also finds deletes
- * during the load, which would undo them by writing the absent key. Its lease outlasts an
- * incomplete load, so that a later run can continue from the marker's cursor.
+ * each range at its own snapshot, so it cannot see those after that snapshot. It also finds an
+ * application's writes during the load, which would overwrite a deleted or expired key. Its lease
+ * outlasts an incomplete load, so that a later run can continue from the marker's cursor.
  */
 final class RestoreWriteMonitor implements AutoCloseable {
   private record FoundWrite(Key key, long timestamp) {}
@@ -90,7 +90,7 @@ final class RestoreWriteMonitor implements AutoCloseable {
         new FutureTask<>(
             () ->
                 requireNoWrite(
-                    Write.class,
+                    commit -> true,
                     Math.max(startTimestamp, loadedTimestamp),
                     () -> comparedTimestamp,
                     unused -> {}),
@@ -108,12 +108,22 @@ final class RestoreWriteMonitor implements AutoCloseable {
   }
 
   private void requireNoDelete() {
-    try {
+    try (LoadCommits loadCommits =
+        new LoadCommits(
+            marker,
+            prefix.getBytes().length == 0 ? null : subscribe(RestoreMarker.PREFIX, startTimestamp),
+            messages)) {
       requireNoWrite(
-          Write.Delete.class, startTimestamp, () -> loadedTimestamp, this::recordProgress);
+          commit -> !loadCommits.containsCommit(commit),
+          startTimestamp,
+          () -> loadedTimestamp,
+          timestamp -> {
+            recordProgress(timestamp);
+            loadCommits.discardCommits(timestamp);
+          });
     } catch (CursorExpiredException e) {
       throw new IllegalStateException(
-          "the change feed no longer shows whether an application has deleted keys since the"
+          "the change feed no longer shows whether an application has written keys since the"
               + " restore started; if none has, delete the key "
               + marker.getCursorKey()
               + " and run the restore with --resume",
@@ -130,7 +140,7 @@ final class RestoreWriteMonitor implements AutoCloseable {
     keepsLease = true;
   }
 
-  /** Completes once the feed has shown that no key was deleted before this call. */
+  /** Completes once the feed has shown that no application wrote a key before this call. */
   synchronized CompletableFuture<Boolean> checkDeletes() {
     if (nextTimestamp == null) {
       nextTimestamp = CompletableFuture.supplyAsync(this::readNextTimestamp, timestampThread);
@@ -153,7 +163,7 @@ final class RestoreWriteMonitor implements AutoCloseable {
         : progress.thenCompose(unused -> awaitProgress(timestamp));
   }
 
-  /** The feed has no delete up to {@code timestamp}. */
+  /** The feed has no application's write up to {@code timestamp}. */
   private void recordProgress(long timestamp) {
     CompletableFuture<Boolean> progress = nextProgress;
     readTimestamp = timestamp;
@@ -214,22 +224,24 @@ final class RestoreWriteMonitor implements AutoCloseable {
         Objects.requireNonNull(
             findWrite(
                 RestoreMarker.PREFIX,
+                commit -> true,
                 write -> marker.isOwnKey(write.key()),
                 comparedTimestamp,
                 () -> Long.MAX_VALUE,
                 unused -> {}));
-    requireNoWrite(Write.class, comparedTimestamp, deletion::timestamp, unused -> {});
+    requireNoWrite(commit -> true, comparedTimestamp, deletion::timestamp, unused -> {});
   }
 
   private void requireNoWrite(
-      Class<? extends Write> writeType,
+      Predicate<FeedCommit> isCandidate,
       long afterTimestamp,
       LongSupplier endTimestamp,
       LongConsumer onProgress) {
     FoundWrite write =
         findWrite(
             prefix,
-            candidate -> writeType.isInstance(candidate) && !marker.isOwnKey(candidate.key()),
+            isCandidate,
+            candidate -> !marker.isOwnKey(candidate.key()),
             afterTimestamp,
             endTimestamp,
             onProgress);
@@ -240,18 +252,20 @@ final class RestoreWriteMonitor implements AutoCloseable {
 
   private @Nullable FoundWrite findWrite(
       Key keyPrefix,
+      Predicate<FeedCommit> isCandidate,
       Predicate<Write> isMatch,
       long afterTimestamp,
       LongSupplier endTimestamp,
       LongConsumer onProgress) {
-    FeedCursor cursor = new FeedCursor(client.getClusterMap().clusterId(), afterTimestamp);
-    try (Subscription subscription =
-        client.subscribe(new FeedOptions(cursor, keyPrefix, 0, 1, marker.getLeaseId()))) {
+    try (Subscription subscription = subscribe(keyPrefix, afterTimestamp)) {
       for (long timestamp = afterTimestamp; timestamp < endTimestamp.getAsLong(); ) {
         FeedBatch batch = ChangesCommand.pollBatch(subscription, timestamp, messages);
         for (FeedCommit commit : batch.listCommits()) {
+          if (commit.timestamp() > endTimestamp.getAsLong() || !isCandidate.test(commit)) {
+            continue;
+          }
           for (Write write : commit.writes()) {
-            if (commit.timestamp() <= endTimestamp.getAsLong() && isMatch.test(write)) {
+            if (isMatch.test(write)) {
               return new FoundWrite(write.key(), commit.timestamp());
             }
           }
@@ -261,6 +275,11 @@ final class RestoreWriteMonitor implements AutoCloseable {
       }
     }
     return null;
+  }
+
+  private Subscription subscribe(Key keyPrefix, long afterTimestamp) {
+    FeedCursor cursor = new FeedCursor(client.getClusterMap().clusterId(), afterTimestamp);
+    return client.subscribe(new FeedOptions(cursor, keyPrefix, 0, 1, marker.getLeaseId()));
   }
 
   @Override
