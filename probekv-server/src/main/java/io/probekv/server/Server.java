@@ -229,6 +229,7 @@ public final class Server {
             loop.attachNetwork(
                 assignment.serverId(), transport::sendMessage, transport::checkUnreachable);
             loop.attachSlowSenders(transport::isReceivingSlowMessage);
+            loop.attachNoticeSender(transport::sendLongTurnNotices);
             Node node =
                 new Node(
                     loop,

@@ -3,6 +3,7 @@ package io.probekv.sim;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.probekv.core.flow.MemoryBudget;
 import io.probekv.core.flow.RepairBudget;
+import io.probekv.core.runtime.LongTurnMonitor;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.peer.PeerMessage;
 import java.util.ArrayDeque;
@@ -23,6 +24,7 @@ public final class SimLoop implements Loop {
   private final int index;
   private final MemoryBudget memory;
   private final RepairBudget repairBudget = new RepairBudget();
+  private final LongTurnMonitor longTurns = new LongTurnMonitor(this, this::sendLongTurnNotice);
   private final RandomGenerator random;
   private final ArrayDeque<Runnable> input = new ArrayDeque<>();
   private final ArrayDeque<Runnable> turnEndTasks = new ArrayDeque<>();
@@ -74,7 +76,17 @@ public final class SimLoop implements Loop {
 
   @Override
   public boolean isReceivingSlowMessage(int serverId) {
-    return network.isLinkOccupied(serverId, getServerId());
+    return network.isLinkOccupied(serverId, getServerId())
+        || network.hasLongTurnNotice(serverId, getServerId());
+  }
+
+  @Override
+  public void recordKeyWork(int keyCount) {
+    longTurns.recordKeyWork(keyCount);
+  }
+
+  private void sendLongTurnNotice() {
+    network.sendLongTurnNotice(getServerId());
   }
 
   @Override
@@ -208,6 +220,7 @@ public final class SimLoop implements Loop {
       runRound();
     } while (++roundCount < cpu.getMaxRoundsPerTurn() && !input.isEmpty());
     cpu.finishTurn(inputCount);
+    longTurns.endTurn();
     turnScheduled = false;
     if (!input.isEmpty() || !turnEndTasks.isEmpty()) {
       scheduleTurn();

@@ -1,6 +1,7 @@
 package io.probekv.sim;
 
 import io.probekv.core.flow.Costs;
+import io.probekv.core.runtime.LongTurnMonitor;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.wire.Codec;
@@ -24,6 +25,7 @@ public final class SimNetwork {
     long lastArrivalMicros;
     int blockCount;
     long busyUntilMicros;
+    long noticeExpiryMicros;
     @Nullable SimProcess receiver;
   }
 
@@ -110,6 +112,20 @@ public final class SimNetwork {
 
   boolean isLinkOccupied(int from, int to) {
     return simulator.getNowMicros() < getLink(from, to).busyUntilMicros;
+  }
+
+  /** The notice arrives without delay, on each link that is not blocked. */
+  void sendLongTurnNotice(int from) {
+    for (int to : processes.keySet()) {
+      Link link = getLink(from, to);
+      if (to != from && link.blockCount == 0) {
+        link.noticeExpiryMicros = simulator.getNowMicros() + LongTurnMonitor.NOTICE_TTL_MS * 1000;
+      }
+    }
+  }
+
+  boolean hasLongTurnNotice(int from, int to) {
+    return simulator.getNowMicros() < getLink(from, to).noticeExpiryMicros;
   }
 
   public void unblockLink(int from, int to) {

@@ -40,6 +40,13 @@ public final class FrameWriter {
     channel.flush();
   }
 
+  /** Sends a frame without messages, ahead of those that are appended but not yet written. */
+  public void sendEmptyFrame() {
+    channel
+        .writeAndFlush(channel.alloc().ioBuffer(Integer.BYTES).writeInt(0))
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+  }
+
   private void writeFrame() {
     byte[] bytes = frame.getBuffer();
     int frameBytes = frame.size();

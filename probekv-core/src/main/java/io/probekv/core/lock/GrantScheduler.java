@@ -138,6 +138,7 @@ final class GrantScheduler {
 
   void expireInheritedAges(long ttlMs) {
     long minTimeMs = loop.getMonotonicMs() - ttlMs;
+    contendedLocks.forEach(lock -> loop.recordKeyWork(lock.getWaiterCount()));
     contendedLocks.stream()
         .flatMap(lock -> lock.getWaiters().stream())
         .filter(waiter -> waiter.hasInheritedAge() && waiter.inheritedAtMs < minTimeMs)
@@ -146,6 +147,7 @@ final class GrantScheduler {
   }
 
   private void releaseHold(Hold hold) {
+    loop.recordKeyWork(1);
     Lock lock = hold.lock;
     policy.recordRelease(hold);
     lock.removeHold(hold);
@@ -164,6 +166,7 @@ final class GrantScheduler {
       long delta,
       long floor,
       boolean requiresFreeLock) {
+    loop.recordKeyWork(1);
     Lock lock = locks.computeIfAbsent(key, Lock::new);
     Hold hold = lock.findHold(owner);
     if (hold != null && hold.coversMode(requestedMode)) {
@@ -232,6 +235,7 @@ final class GrantScheduler {
   }
 
   private void removeWaiter(Waiter waiter) {
+    loop.recordKeyWork(1);
     waiter.lock.requireQueue().removeWaiter(waiter);
     LockOwner owner = waiter.owner;
     owner.unlinkWaiter(waiter);

@@ -117,12 +117,18 @@ public interface Loop {
   }
 
   /**
-   * Returns whether bytes of one large message are still arriving from {@code serverId}. Its later
-   * messages wait behind that one. It is a hint that lengthens timeouts.
+   * Returns whether the messages of {@code serverId} are delayed by a large one that is still
+   * arriving, or by a long turn that it has announced. It is a hint that lengthens timeouts.
    */
   default boolean isReceivingSlowMessage(int serverId) {
     return false;
   }
+
+  /**
+   * Records that this turn is about to handle {@code keyCount} further keys; see {@link
+   * LongTurnMonitor}.
+   */
+  default void recordKeyWork(int keyCount) {}
 
   /**
    * Runs {@code task} once after {@code delayMs}. Meant for periodic ticks, not for each request.

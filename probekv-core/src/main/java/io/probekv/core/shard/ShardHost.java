@@ -102,7 +102,11 @@ public final class ShardHost {
 
   private ShardState loadState(int shardId) {
     return new ShardState(
-        shardId, environment.keyLoader, environment.clock, environment.loop::readMonotonicMicros);
+        shardId,
+        environment.keyLoader,
+        environment.clock,
+        environment.loop::readMonotonicMicros,
+        environment.loop::recordKeyWork);
   }
 
   public @Nullable Shard findShard(int shardId) {

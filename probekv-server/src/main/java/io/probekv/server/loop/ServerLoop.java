@@ -12,6 +12,7 @@ import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.DropPolicy;
 import io.probekv.core.flow.MemoryBudget;
 import io.probekv.core.flow.RepairBudget;
+import io.probekv.core.runtime.LongTurnMonitor;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.peer.PeerMessage;
 import java.security.SecureRandom;
@@ -62,6 +63,7 @@ public final class ServerLoop implements Loop, Executor {
   private final ManualIoEventLoop eventLoop;
   private final MemoryBudget memory;
   private final RepairBudget repairBudget = new RepairBudget();
+  private final LongTurnMonitor longTurns = new LongTurnMonitor(this, this::sendLongTurnNotices);
   private final RecentTurns recentTurns = new RecentTurns();
   private final NetworkDelayFilter networkDelay = new NetworkDelayFilter();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -81,6 +83,7 @@ public final class ServerLoop implements Loop, Executor {
   private Consumer<List<?>> prefetcher = items -> {};
   private IntPredicate unreachablePeers = peerId -> false;
   private IntPredicate slowSenders = peerId -> false;
+  private Runnable noticeSender = () -> {};
   private volatile Consumer<RuntimeException> failureHandler = FatalErrors::haltProcess;
   private int serverId;
   private int serverCount;
@@ -140,6 +143,11 @@ public final class ServerLoop implements Loop, Executor {
   /** Sets the source of {@link #isReceivingSlowMessage}. */
   public void attachSlowSenders(IntPredicate slowSenders) {
     this.slowSenders = slowSenders;
+  }
+
+  /** Sets the function that writes a long-turn notice to each of this loop's connections. */
+  public void attachNoticeSender(Runnable noticeSender) {
+    this.noticeSender = noticeSender;
   }
 
   /**
@@ -281,6 +289,21 @@ public final class ServerLoop implements Loop, Executor {
   }
 
   @Override
+  public void recordKeyWork(int keyCount) {
+    longTurns.recordKeyWork(keyCount);
+  }
+
+  /** A peer may read this loop's messages from the connection of any loop. */
+  private void sendLongTurnNotices() {
+    noticeSender.run();
+    for (ServerLoop other : allLoops) {
+      if (other.loopIndex != loopIndex) {
+        other.execute(() -> other.noticeSender.run());
+      }
+    }
+  }
+
+  @Override
   public void schedule(long delayMs, Runnable task) {
     var unused = scheduleNanos(TimeUnit.MILLISECONDS.toNanos(delayMs), task);
   }
@@ -405,6 +428,7 @@ public final class ServerLoop implements Loop, Executor {
     flushBatches();
     long endNanos = System.nanoTime();
     isTurnOpen = false;
+    longTurns.endTurn();
     turnCount++;
     busyNanos += endNanos - turnStartNanos;
     recentTurns.recordTurn((endNanos - turnStartNanos) / 1000);

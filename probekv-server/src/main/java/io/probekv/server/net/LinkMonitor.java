@@ -1,6 +1,7 @@
 package io.probekv.server.net;
 
 import io.probekv.core.flow.RepairBudget;
+import io.probekv.core.runtime.LongTurnMonitor;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.RaftMessage;
@@ -50,7 +51,11 @@ public final class LinkMonitor {
 
   void recordSlowRead(long nowMs) {
     recordInput(nowMs);
-    slowReadExpiryMs = nowMs + REPLY_TIMEOUT_MS;
+    slowReadExpiryMs = Math.max(slowReadExpiryMs, nowMs + REPLY_TIMEOUT_MS);
+  }
+
+  void recordLongTurnNotice(long nowMs) {
+    slowReadExpiryMs = nowMs + LongTurnMonitor.NOTICE_TTL_MS;
   }
 
   boolean isReceivingSlowMessage(long nowMs) {

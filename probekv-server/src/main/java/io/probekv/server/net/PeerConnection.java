@@ -54,6 +54,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final int peerId;
   private final ServerLoop.MessageHandler receiver;
+  private final Runnable onLongTurnNotice;
   private final long delayNanos;
   private final FrameWriter writer;
   private final Counter droppedMessages;
@@ -70,8 +71,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       Channel channel,
       int peerId,
       long delayNanos,
-      ServerLoop.MessageHandler receiver) {
+      ServerLoop.MessageHandler receiver,
+      Runnable onLongTurnNotice) {
     this.receiver = receiver;
+    this.onLongTurnNotice = onLongTurnNotice;
     this.loop = loop;
     this.channel = channel;
     this.peerId = peerId;
@@ -126,6 +129,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       flusher.flushAtTurnEnd();
     } else {
       flusher.flushAfterGap();
+    }
+  }
+
+  /** The notice is an empty frame, which earlier releases ignore. */
+  void sendLongTurnNotice() {
+    if (isOpen()) {
+      writer.sendEmptyFrame();
     }
   }
 
@@ -188,6 +198,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object frame) {
     loop.beginTurn();
     WireReader input = (WireReader) frame;
+    if (!input.hasRemaining()) {
+      onLongTurnNotice.run();
+      return;
+    }
     String refusal = hasReadFrame ? null : findVersionRefusal(input);
     hasReadFrame = true;
     if (refusal != null) {

@@ -120,6 +120,12 @@ final class PeerLink {
     }
   }
 
+  /** Loops of the peer that have dialed separately each read their own connection. */
+  void sendLongTurnNotice() {
+    // A failed write closes its connection, which removes it from the list.
+    List.copyOf(openConnections).forEach(PeerConnection::sendLongTurnNotice);
+  }
+
   boolean hasDialFailed() {
     return hasDialFailed;
   }
@@ -168,7 +174,8 @@ final class PeerLink {
             channel,
             peerId,
             peerZone.equals(settings.zone()) ? 0 : settings.zoneDelayNanos(),
-            this::receiveMessage);
+            this::receiveMessage,
+            () -> monitor.recordLongTurnNotice(loop.readMonotonicMicros() / 1000));
     monitor.recordReply();
     channel
         .pipeline()

@@ -73,6 +73,15 @@ public final class PeerTransport {
     return link != null && link.isReceivingSlowMessage(loop.getMonotonicMs());
   }
 
+  public void sendLongTurnNotices() {
+    linksByServerId.forEach(
+        (serverId, link) -> {
+          if (!settings.blockedPeers().isBlocked(serverId)) {
+            link.sendLongTurnNotice();
+          }
+        });
+  }
+
   /** Describes the refusal of this protocol version by {@code serverId}, or returns null. */
   public @Nullable String findVersionMismatch(int serverId) {
     PeerLink link = findLink(serverId);

@@ -275,6 +275,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   private void submitCommand(RespCommand command) {
+    context.getLoop().recordKeyWork(command.arguments().size());
     interpreter.submitCommand(command);
     authentication.recordCommand();
   }

@@ -8,6 +8,7 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.peer.Incarnation;
+import io.probekv.protocol.peer.LinkPing;
 import io.probekv.protocol.peer.LogEntry;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.PeerMessage;
@@ -17,6 +18,7 @@ import io.probekv.protocol.wire.WireReader;
 import io.probekv.server.loop.ServerLoop;
 import io.probekv.server.security.Authenticator;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -98,6 +100,48 @@ final class PeerConnectionTest {
     PeerMessage query = new ShardMessage.QueryUnresolved(1, 2, 3);
     loop.execute(() -> link.sendMessage(query));
     assertThat(readMessages(1)).containsExactly(query);
+  }
+
+  @Test
+  void longTurnNoticeIsSentWhileItsTurnRuns() throws IOException {
+    loop.execute(() -> link.sendMessage(RELEASE));
+    CompletableFuture<Void> turnEnd = new CompletableFuture<>();
+    try (Socket socket = listener.accept()) {
+      DataInputStream input = skipHandshake(socket);
+      readFrame(input);
+
+      loop.execute(
+          () -> {
+            loop.attachNoticeSender(link::sendLongTurnNotice);
+            link.sendMessage(RELEASE);
+            loop.recordKeyWork(90_000);
+            turnEnd.join();
+          });
+
+      assertThat(readFrame(input)).isEmpty();
+      turnEnd.complete(null);
+      assertThat(readFrame(input)).containsExactly(RELEASE);
+    }
+  }
+
+  @Test
+  void longTurnNoticeExplainsTheSilenceOfItsSender() throws IOException {
+    loop.execute(() -> link.sendMessage(RELEASE));
+    try (Socket socket = listener.accept()) {
+      DataInputStream input = skipHandshake(socket);
+      readFrame(input);
+      long startMs = loop.readMonotonicMicros() / 1000;
+
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      byte[] ping = PeerConnection.CODEC.encode(new LinkPing(false));
+      output.writeInt(0);
+      output.writeInt(ping.length);
+      output.write(ping);
+
+      assertThat(readFrame(input)).containsExactly(new LinkPing(true));
+      assertThat(link.isReceivingSlowMessage(startMs + 999)).isTrue();
+      assertThat(link.isReceivingSlowMessage(loop.readMonotonicMicros() / 1000 + 1000)).isFalse();
+    }
   }
 
   private void sendInSeparateTurns(int messageCount) {

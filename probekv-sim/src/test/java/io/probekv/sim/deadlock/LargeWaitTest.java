@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
+import io.probekv.sim.SimProcess;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.cluster.SimTransaction;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One transaction that waits for very many keys does not occupy their leader's loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // ScriptedTransaction records every reply.
@@ -58,6 +62,46 @@ final class LargeWaitTest {
 
     assertThat(samples.size()).isBetween(9, 11);
     assertThat(getReportedWaitMs() - startWaitMs).isBetween(1800L, 2200L);
+  }
+
+  /** The pause stands for the commit's turn on a server whose code is not compiled yet. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void holderKeepsItsLocksThroughTheLongTurnOfALargeCommit(boolean isLeaderSlow) {
+    SimServer coordinator = fixture.cluster.getServer(leader.getId() % 3 + 1);
+    ScriptedTransaction holder = fixture.beginTransaction(coordinator.getId(), 1);
+    fixture.awaitGrant(holder.lockExclusive(keys));
+    fixture.simulator.runForMs(2000);
+
+    ScriptedTransaction writer = commitAllKeys(coordinator);
+    SimProcess slowProcess = (isLeaderSlow ? leader : coordinator).getProcess();
+    slowProcess.pause();
+    fixture.simulator.runForMs(isLeaderSlow ? 1200 : 950);
+    slowProcess.resume();
+    holder.commitWrites(SimTransaction.createPut(keys[0], "0"));
+
+    assertThat(fixture.awaitErrorCodes(List.of(holder, writer))).containsOnlyNulls();
+  }
+
+  @Test
+  void leaderThatStaysSilentAfterALongTurnIsReplaced() {
+    fixture.beginHolder(keys);
+    commitAllKeys(leader);
+    leader.getProcess().pause();
+
+    fixture.simulator.runForMs(1800);
+
+    assertThat(fixture.cluster.getLeader(1)).isNotSameAs(leader);
+  }
+
+  /** Returns once the commit is queued for its locks. */
+  private ScriptedTransaction commitAllKeys(SimServer coordinator) {
+    ScriptedTransaction writer = fixture.beginTransaction(coordinator.getId(), 2);
+    writer.commitWrites(
+        Arrays.stream(keys).map(key -> SimTransaction.createPut(key, "1")).toArray(Write[]::new));
+    fixture.simulator.runUntil(
+        "the wait", 1000, () -> leader.getShard(1).getLockTable().getWaitingOwnerCount() > 0);
+    return writer;
   }
 
   private long getReportedWaitMs() {

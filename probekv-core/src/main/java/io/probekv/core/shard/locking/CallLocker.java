@@ -98,6 +98,7 @@ public final class CallLocker {
     if (call instanceof ShardMessage.Acquire acquire) {
       transaction.chargeRead(acquire.keys());
     } else {
+      context.loop.recordKeyWork(((ShardMessage.Prepare) call).writes().size());
       transaction.chargePrepare(Costs.estimateMessage(call));
     }
     transaction.setFirstRequest(call.options().first());

@@ -26,6 +26,9 @@ public final class OwnerMonitor {
   private static final long CHECK_PERIOD_MS = 250;
   private static final int MAX_UNANSWERED_CHECKS = 4;
 
+  /** The limit for a coordinator whose answers are known to be delayed. */
+  private static final int MAX_DELAYED_CHECKS = 40;
+
   private final LeaderContext context;
   private final LockService locks;
   private final TransactionRegistry registry;
@@ -97,6 +100,10 @@ public final class OwnerMonitor {
     if (transaction.getUnansweredCheckCount() > 0
         && context.loop.isUnreachable(transaction.getTxnId().serverId())) {
       return 1;
+    }
+    if (transaction.getPrepare() == null
+        && context.loop.isReceivingSlowMessage(transaction.getTxnId().serverId())) {
+      return MAX_DELAYED_CHECKS;
     }
     // A restored prepare has already waited for an election, and its coordinator was often the
     // failed leader.

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ public final class ShardState {
 
   private final int shardId;
   private final HybridClock clock;
+  private final IntConsumer recordKeyWork;
   private final ShardClock shardClock;
   private final ShardData data;
   private final ExpirySweeper sweeper;
@@ -52,11 +54,16 @@ public final class ShardState {
   private long commitCount;
 
   public ShardState(
-      int shardId, KeyLoader loader, HybridClock clock, LongSupplier readMonotonicMicros) {
+      int shardId,
+      KeyLoader loader,
+      HybridClock clock,
+      LongSupplier readMonotonicMicros,
+      IntConsumer recordKeyWork) {
     Store store = loader.getStore();
     ShardMetadata metadata = ShardMetadata.readFrom(store, shardId);
     this.shardId = shardId;
     this.clock = clock;
+    this.recordKeyWork = recordKeyWork;
     firstSlot = metadata.firstSlot();
     endSlot = metadata.endSlot();
     ceiling = metadata.ceiling();
@@ -382,6 +389,7 @@ public final class ShardState {
               + prepare.dependencies());
     }
     observeTimestamp(commitTimestamp);
+    recordKeyWork.accept(prepare.writes().size());
     applier.applyWrites(prepare, commitTimestamp, isLeading);
     transactions.addCommit(prepare, commitTimestamp);
     long waitMs = computeTtlWaitMs(prepare, commitTimestamp);

@@ -64,6 +64,10 @@ public final class CommitSequence {
 
   /** Starts the commit, or aborts its transaction if the request has a {@code problem}. */
   public void start(@Nullable String problem) {
+    transaction
+        .getContext()
+        .loop()
+        .recordKeyWork(request.writes().size() + request.conditions().size());
     transaction.markCommitting();
     if (problem == null) {
       mergeAddsAndAttempt();
