@@ -40,6 +40,12 @@ final class ShardHostAdapter implements LocalShards {
   }
 
   @Override
+  public boolean hasLargeTransaction(int shardId) {
+    Shard shard = shardHost.findShard(shardId);
+    return shard != null && shard.hasLargeUnpreparedTransaction();
+  }
+
+  @Override
   public OptionalInt findServedEndSlot(int shardId, long minLossEpoch) {
     Shard shard = shardHost.findShard(shardId);
     return shard == null ? OptionalInt.empty() : shard.findServedEndSlot(minLossEpoch);

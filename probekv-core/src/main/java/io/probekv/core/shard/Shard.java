@@ -166,6 +166,12 @@ public final class Shard implements StateMachine {
                                 == environment.loop.getServerId()));
   }
 
+  public boolean hasLargeUnpreparedTransaction() {
+    return leader != null
+        && leader.getLocks().getRegistry().getTransactions().stream()
+            .anyMatch(transaction -> transaction.getPrepare() == null && transaction.isLarge());
+  }
+
   public ShardStats getStats() {
     List<ShardStats.Blocker> blockers =
         leader == null

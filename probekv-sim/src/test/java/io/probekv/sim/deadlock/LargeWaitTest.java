@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.PlacementMessage;
+import io.probekv.sim.SimLoop;
 import io.probekv.sim.SimProcess;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.cluster.SimTransaction;
@@ -15,6 +17,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One transaction that waits for very many keys does not occupy their leader's loop. */
@@ -92,6 +95,25 @@ final class LargeWaitTest {
     fixture.simulator.runForMs(1800);
 
     assertThat(fixture.cluster.getLeader(1)).isNotSameAs(leader);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 0", "20000, 30"})
+  void plannedTransferWaitsUpToThirtySecondsForALargeTransaction(
+      int keyCount, int expectedDeclineCount) {
+    ScriptedTransaction holder = fixture.beginHolder(Arrays.copyOf(keys, keyCount));
+    long term = leader.getNode(0).getReplicaHost().findStatus(1).term();
+    SimLoop loop = leader.getProcess().getLoop(0);
+    var directive = new PlacementMessage.TransferLeader(1, term, leader.getId() % 3 + 1);
+
+    int declineCount = -1;
+    while (fixture.cluster.getLeaderId(1) == leader.getId() && declineCount++ < 60) {
+      holder.lockShared(keys[0]);
+      loop.submitTask(() -> loop.send(leader.getId(), directive));
+      fixture.simulator.runForMs(1010);
+    }
+
+    assertThat(declineCount).isEqualTo(expectedDeclineCount);
   }
 
   /** Returns once the commit is queued for its locks. */

@@ -41,6 +41,7 @@ final class ReplicaAgent {
   private static final long MISSING_CHECK_INTERVAL_MS = 1_000;
 
   private static final long LEARNER_TIMEOUT_MS = 30_000;
+  private static final long DECLINE_PERIOD_MS = 30_000;
 
   private record Target(List<Integer> replicas, long deadlineMs) {}
 
@@ -52,6 +53,7 @@ final class ReplicaAgent {
   private final Map<Integer, Target> targets = new TreeMap<>();
   private final Map<Integer, RateMeter> rateMeters = new HashMap<>();
   private final Map<Integer, Long> orphanedSinceMs = new HashMap<>();
+  private final Map<Integer, Long> firstDeclineMs = new HashMap<>();
   private final Interval missingCheckInterval = new Interval(MISSING_CHECK_INTERVAL_MS);
   private Set<Integer> missingGroupIds = Set.of();
 
@@ -149,11 +151,27 @@ final class ReplicaAgent {
           new Target(change.targetReplicas(), loop.getMonotonicMs() + TARGET_TIMEOUT_MS));
       advanceReconfiguration(status);
     } else if (directive instanceof PlacementMessage.TransferLeader transfer
-        && transfer.term() == status.term()) {
+        && transfer.term() == status.term()
+        && !shouldDeclineTransfer(transfer.groupId())) {
       replicas.transferLeadership(transfer.groupId(), transfer.targetServerId());
     } else if (directive instanceof PlacementMessage.SplitShard split) {
       shards.requestSplit(split.groupId(), split.splitSlot(), split.childShardId());
     }
+  }
+
+  /**
+   * The load of a large transaction can itself cause the transfer that would abort it, and then its
+   * retry. The planner asks again. After each period of declines, one as long has none.
+   */
+  private boolean shouldDeclineTransfer(int groupId) {
+    if (!shards.hasLargeTransaction(groupId)) {
+      return false;
+    }
+    long nowMs = loop.getMonotonicMs();
+    long startMs =
+        firstDeclineMs.merge(
+            groupId, nowMs, (first, now) -> now - first < 2 * DECLINE_PERIOD_MS ? first : now);
+    return nowMs - startMs < DECLINE_PERIOD_MS;
   }
 
   /**
@@ -302,6 +320,7 @@ final class ReplicaAgent {
   void forgetGroup(int groupId) {
     targets.remove(groupId);
     rateMeters.remove(groupId);
+    firstDeclineMs.remove(groupId);
     orphanedSinceMs.remove(groupId);
   }
 }

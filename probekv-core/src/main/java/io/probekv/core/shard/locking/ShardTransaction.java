@@ -52,6 +52,9 @@ public final class ShardTransaction extends LockOwner {
   /** Older listeners are dropped; their senders ask again. */
   private static final int MAX_VOTE_LISTENERS = 16;
 
+  /** The cost of about 3,000 locks, which is one round of a large read. */
+  private static final long MIN_LARGE_BYTES = 1 << 20;
+
   /** A call that waits for locks. */
   static final class Wait {
     final ShardTransaction transaction;
@@ -207,6 +210,10 @@ public final class ShardTransaction extends LockOwner {
 
   public long getChargedBytes() {
     return charge.getBytes();
+  }
+
+  public boolean isLarge() {
+    return charge.getBytes() >= MIN_LARGE_BYTES;
   }
 
   public int[] listWaitIds() {
