@@ -1,7 +1,5 @@
 package io.probekv.core.shard.locking;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.lock.LockOwner;
@@ -82,18 +80,11 @@ public final class ShardTransaction extends LockOwner {
       this.call = call;
       this.deadlineMs = deadlineMs;
     }
-
-    boolean isPending() {
-      return transaction.findWait(call.waitId()) == this;
-    }
   }
 
   final long lockToken;
   final MemoryCharge charge;
-
-  /** By wait id, in the order of arrival. */
-  final Map<Integer, Wait> waits = new LinkedHashMap<>();
-
+  final List<Wait> waits = new ArrayList<>(0);
   Phase phase = Phase.READING;
   boolean released;
   int maxSlot;
@@ -226,7 +217,7 @@ public final class ShardTransaction extends LockOwner {
   }
 
   public int[] listWaitIds() {
-    return waits.keySet().stream().mapToInt(Integer::intValue).toArray();
+    return waits.stream().mapToInt(wait -> wait.call.waitId()).toArray();
   }
 
   public void startAttempt(ShardMessage.Prepare request) {
@@ -382,6 +373,11 @@ public final class ShardTransaction extends LockOwner {
   }
 
   public @Nullable Wait findWait(int waitId) {
-    return waits.get(waitId);
+    for (Wait wait : waits) {
+      if (wait.call.waitId() == waitId) {
+        return wait;
+      }
+    }
+    return null;
   }
 }

@@ -60,11 +60,7 @@ public final class LockingRead extends KeyRead {
 
   @Override
   public List<LockIntent> listIntents() {
-    List<LockIntent> commitIntents = listCommitIntents.get();
-    if (nextIndex == keys.size() && stripeLocks == null && listKnownStripes().isEmpty()) {
-      return commitIntents;
-    }
-    List<LockIntent> intents = new ArrayList<>(commitIntents);
+    List<LockIntent> intents = new ArrayList<>(listCommitIntents.get());
     intents.addAll(LockIntent.createForKeys(keys.subList(nextIndex, keys.size()), mode));
     if (stripeLocks != null && stripeLocks.hasReleasedLocks()) {
       intents.addAll(LockIntent.createForKeys(keys, mode));
