@@ -163,6 +163,54 @@ class QuorumLossTest {
     cluster.awaitConvergence();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void emptyMemberGivesNoVoterOfTheLostLogTheNewTerm(int rebootCount) {
+    List<RaftServer> absent = acceptLossWithoutTheNewVoters();
+    cluster.overflowLog(0);
+    Runnable allowAll =
+        cluster.network.addFilter(
+            sent ->
+                !(sent.message() instanceof RaftMessage.Removed
+                    || (sent.to() == 3 && sent.message() instanceof RaftMessage.StreamMessage)));
+    survivor.restartWithEmptyDisk();
+    survivor.getHost().createReplica(1, List.of(1, 2));
+    cluster.waitUntil(
+        "the new term",
+        () ->
+            survivor.findStatus() != null && LossEpochs.isAfterLoss(survivor.findStatus().term()));
+    absent.subList(0, rebootCount).forEach(RaftServer::losePower);
+    absent.forEach(RaftServer::startProcess);
+    cluster.runForMs(5000);
+
+    assertThat(absent).noneMatch(server -> LossEpochs.isAfterLoss(server.findStatus().term()));
+    allowAll.run();
+    cluster.commitValue();
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void voterOfTheLostLogThatIsAddedAgainIsNotElectedByItsLostMembership() {
+    List<RaftServer> absent = acceptLossWithoutTheNewVoters();
+    RaftServer learner = absent.get(0);
+    cluster.changeMembership(host -> host.addLearner(1, 4));
+    cluster.network.blockLink(4, 1);
+    cluster.network.blockLink(4, 2);
+    cluster.network.blockLink(4, 3);
+    learner.startProcess();
+    cluster.waitUntil(
+        "the new term",
+        () -> learner.findStatus() != null && LossEpochs.isAfterLoss(learner.findStatus().term()));
+    cluster.network.partitionServers(List.of(1, 2, 3), List.of(4, 5));
+    absent.get(1).startProcess();
+    cluster.runForMs(5000);
+
+    assertThat(absent).noneMatch(server -> server.hasRole(Role.LEADER));
+    cluster.network.healPartitions();
+    cluster.commitValue();
+    cluster.awaitConvergence();
+  }
+
   /** Returns the stopped servers 4 and 5, which have replaced 1 and 2 in the lost log. */
   private List<RaftServer> acceptLossWithoutTheNewVoters() {
     survivor.killProcess();

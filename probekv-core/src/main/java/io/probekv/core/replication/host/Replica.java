@@ -283,7 +283,10 @@ final class Replica
       term = request.header().term();
     }
     return LossEpochs.isFromLostMembership(
-        from, term, hardStateStore.getTerm(), log.getMembership());
+        from,
+        term,
+        hardStateStore.getTerm(),
+        elector.mayHaveLostLog() ? Membership.UNKNOWN : log.getMembership());
   }
 
   private void handleControlMessage(int from, RaftMessage message) {

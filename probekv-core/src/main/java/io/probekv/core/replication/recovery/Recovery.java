@@ -257,7 +257,7 @@ public final class Recovery {
 
   public void handleReply(int from, RecoveryReply reply) {
     fencing.mergeIncarnations(from, reply.incarnations());
-    if (reply.nonce() != nonce) {
+    if (reply.nonce() != nonce || mayAdmitLostLog(reply)) {
       return;
     }
     transitions.observeTerm(reply.term());
@@ -273,6 +273,17 @@ public final class Recovery {
       lowerTarget(reply.lastPosition());
     }
     updateTarget();
+  }
+
+  /**
+   * Returns whether {@code reply} would bring a log into a later loss epoch, although its sender
+   * knows no membership and so has not checked that this server still is a member. An accepted log
+   * gets that term from the replica that catches up from it.
+   */
+  private boolean mayAdmitLostLog(RecoveryReply reply) {
+    return appliedState.isComplete()
+        && reply.membership().voters().isEmpty()
+        && LossEpochs.getEpoch(reply.term()) > LossEpochs.getEpoch(hardStateStore.getTerm());
   }
 
   public void handleCopyReply(int from, RaftMessage.CopyReply reply) {
