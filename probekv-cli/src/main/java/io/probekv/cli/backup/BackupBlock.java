@@ -27,7 +27,7 @@ public sealed interface BackupBlock {
   /**
    * The first block of each file.
    *
-   * @param backupId random; also the id of the backup's lease on the change feed
+   * @param backupId random; it determines the id of the backup's lease on the change feed
    * @param startTimestamp the backup has the changes after it
    */
   @Tag(3)

@@ -118,7 +118,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  /** Returns false if a resumed run has lost its lease, which a copy of its file may have ended. */
+  /** Returns false if a resumed run has lost its lease, which a cloned machine may have ended. */
   private boolean tryWriteToFile(ProbeKvClient client, BackupLease lease)
       throws IOException, InterruptedException {
     try (FileDestination destination = new FileDestination(path)) {

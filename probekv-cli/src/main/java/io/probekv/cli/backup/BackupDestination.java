@@ -18,6 +18,11 @@ abstract class BackupDestination implements Closeable {
   /** Returns the state of an earlier run, and prepares to continue it; or returns null. */
   abstract @Nullable BackupState resumeBackup() throws IOException;
 
+  /** Returns the id of this destination's lease for {@code backupId}. It is idempotent. */
+  long computeLeaseId(long backupId) {
+    return backupId;
+  }
+
   /** Checks what {@link #resumeBackup} has not read. Another thread may call it during writes. */
   void verifyResumedData() throws IOException {}
 

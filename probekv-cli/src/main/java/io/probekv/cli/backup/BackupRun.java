@@ -98,7 +98,7 @@ final class BackupRun {
       }
       messages.println("Starting again: " + obstacle + ".");
     }
-    long backupId = new SecureRandom().nextLong() | 1;
+    long backupId = destination.computeLeaseId(new SecureRandom().nextLong() | 1);
     try {
       FeedSummary summary = callCluster(isContinuous, () -> lease.acquire(backupId));
       destination.startBackup(
@@ -122,13 +122,12 @@ final class BackupRun {
       return "the earlier backup is of cluster "
           + ClusterMap.formatClusterId(state.header().clusterId());
     }
-    // A copy of a backup has its lease id, so a refusal must not end a lease that may be in use.
+    // A copy of a directory has its lease id, so a refusal must not end a lease that may be in use.
     FeedSummary feed = callCluster(isContinuous, client.getFeedAdmin()::fetchSummary);
     long startTimestamp =
         feed.isRecording() && feed.startTimestamp() > state.resolvedTimestamp()
             ? feed.startTimestamp()
-            : callCluster(isContinuous, () -> lease.acquire(state.header().backupId()))
-                .startTimestamp();
+            : callCluster(isContinuous, () -> lease.acquire(getLeaseId(state))).startTimestamp();
     if (startTimestamp <= state.resolvedTimestamp()) {
       return null;
     }
@@ -139,6 +138,10 @@ final class BackupRun {
         + FeedCursor.toInstant(state.resolvedTimestamp())
         + ", and there is a gap to the cluster's oldest change, at "
         + FeedCursor.toInstant(startTimestamp);
+  }
+
+  private long getLeaseId(BackupState state) {
+    return destination.computeLeaseId(state.header().backupId());
   }
 
   boolean isResumed() {
@@ -175,7 +178,7 @@ final class BackupRun {
         FeedOptions.DEFAULT
             .withCursor(
                 new FeedCursor(state.header().clusterId(), state.resolvedTimestamp()).toString())
-            .withLeaseId(state.header().backupId());
+            .withLeaseId(getLeaseId(state));
     ExecutorService thread = Executors.newCachedThreadPool();
     try (Subscription subscription = client.subscribe(options)) {
       Future<Boolean> snapshot =

@@ -4,6 +4,7 @@ import io.probekv.server.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -20,6 +21,9 @@ final class FileDestination extends BackupDestination {
   private final FileChannel channel;
   private final @Nullable Object partialFileKey;
 
+  /** Of the partial file's path and inode number. A device number can change at each mount. */
+  private final int locationChecksum;
+
   FileDestination(Path file) throws IOException {
     super(file.toString());
     this.file = file;
@@ -35,6 +39,10 @@ final class FileDestination extends BackupDestination {
     try {
       channel = openPartialFile(partialFile);
       partialFileKey = BackupWriter.findFileKey(partialFile);
+      locationChecksum =
+          BlockReader.computeChecksum(
+              (partialFile.toRealPath() + ":" + Files.getAttribute(partialFile, "unix:ino"))
+                  .getBytes(StandardCharsets.UTF_8));
     } catch (IOException e) {
       lock.close();
       throw e;
@@ -64,6 +72,12 @@ final class FileDestination extends BackupDestination {
         Files.readAttributes(file, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
     return "owner %s and mode %s"
         .formatted(attributes.owner(), PosixFilePermissions.toString(attributes.permissions()));
+  }
+
+  /** The runs of one file share a lease. A copy has its own, and so cannot end the original's. */
+  @Override
+  long computeLeaseId(long backupId) {
+    return (backupId & (-1L << Integer.SIZE)) | Integer.toUnsignedLong(locationChecksum) | 1;
   }
 
   @Override

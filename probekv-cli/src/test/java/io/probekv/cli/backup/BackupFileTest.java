@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
@@ -63,6 +64,25 @@ class BackupFileTest extends BackupFixture {
       assertRefused(Arrays.copyOf(original, offset));
       assertRefused(flipBit(original, offset, offset % Byte.SIZE));
       offset += offset < 100 || offset > original.length - 250 ? 1 : 101;
+    }
+  }
+
+  @Test
+  void runsOfOneFileShareALeaseAndACopyHasItsOwn() throws IOException {
+    long backupId;
+    try (FileDestination original = new FileDestination(directory.resolve("backup"))) {
+      backupId = original.computeLeaseId(HEADER.backupId());
+      original.startBackup(new BackupBlock.Header(HEADER.clusterId(), backupId, START));
+    }
+    Files.copy(
+        directory.resolve("backup.partial"),
+        directory.resolve("copy.partial"),
+        StandardCopyOption.COPY_ATTRIBUTES);
+
+    try (FileDestination resumed = new FileDestination(directory.resolve("./backup"));
+        FileDestination copy = new FileDestination(directory.resolve("copy"))) {
+      assertThat(resumed.computeLeaseId(backupId)).isEqualTo(backupId);
+      assertThat(copy.computeLeaseId(backupId)).isNotEqualTo(backupId);
     }
   }
 
