@@ -6,7 +6,7 @@ up to 185 of them again, and recreated the marker. Its batches had no condition.
 Each run now stores a random id in the marker. Every batch reads it under a shared lock, which costs one more round trip.
 
 At first all runs shared one lease id, so a superseded run ended its successor's lease (`superseded-restore-ends-lease.py`).
-The run id is now the lease id, and a resume releases its predecessor's. A marker of 1.0.0 has no run id and other counters,
+Now only a successful run ends it; see [lease-of-resumed-restore.md](lease-of-resumed-restore.md). A marker of 1.0.0 has no run id and other counters,
 so that release must finish its own restore; the error and the changelog say so.
 
 Tests: `checks/bugs/backup/superseded-restore-writes.py`.

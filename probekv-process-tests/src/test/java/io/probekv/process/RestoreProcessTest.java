@@ -264,6 +264,59 @@ final class RestoreProcessTest {
   }
 
   @Test
+  void resumptionHoldsTheLeaseWhileItVerifiesTheBackup(@TempDir Path copy) throws Exception {
+    killRestoreAfterFirstBatch(backupFile);
+    client.getFeedAdmin().setRetention(Duration.ofHours(1), /* endsLeases= */ true);
+    Files.copy(backupFile, copy.resolve("0000000001.backup"));
+    // The verification blocks until this FIFO has had a writer.
+    Path manifest = copy.resolve("manifest");
+    assertThat(new ProcessBuilder("mkfifo", manifest.toString()).start().waitFor()).isZero();
+    CompletableFuture<CommandResult> restore =
+        CompletableFuture.supplyAsync(() -> runCommand("restore", "--resume", copy.toString()));
+    try {
+      await().atMost(Duration.ofSeconds(25)).until(() -> countLeases() == 1);
+    } finally {
+      Files.newOutputStream(manifest).close();
+      restore.join();
+      client.getFeedAdmin().setRetention(Duration.ZERO);
+    }
+    restore.join().assertExitCode(0);
+    assertClusterEqualsBackup();
+  }
+
+  @Test
+  void killedResumptionLeavesNoLeaseOfItsOwn() throws Exception {
+    client.getFeedAdmin().setRetention(Duration.ZERO, /* endsLeases= */ true);
+    killRestoreAfterFirstBatch(backupFile);
+    Key runKey = findMarkerKey(":run");
+    try (Transaction blocker = client.beginTransaction()) {
+      // The run has taken the lease, and has not stored its id.
+      blocker.getForUpdate(runKey);
+      Process restore = createProcess("restore", backupFile.toString(), "--resume").start();
+      try {
+        waitUntilLockHasWaiter(blocker, runKey);
+      } finally {
+        restore.destroyForcibly().waitFor();
+      }
+    }
+
+    runRestore("--resume").assertExitCode(0);
+    assertThat(countLeases()).isZero();
+  }
+
+  private static int countLeases() {
+    return client.getFeedAdmin().fetchSummary().leaseCount();
+  }
+
+  private static Key findMarkerKey(String suffix) {
+    return scanEntries().stream()
+        .map(ScanEntry::key)
+        .filter(key -> key.toString().endsWith(suffix))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
   void lockedKeyDelaysNoOtherRange() {
     CompletableFuture<CommandResult> restore;
     try (Transaction blocker = client.beginTransaction()) {
@@ -294,24 +347,13 @@ final class RestoreProcessTest {
   @Test
   void writeAfterTheComparisonFailsTheRestore() throws Exception {
     killRestoreAfterFirstBatch(backupFile);
-    Key startTimeKey =
-        scanEntries().stream()
-            .map(ScanEntry::key)
-            .filter(key -> key.toString().endsWith(":start-time"))
-            .findFirst()
-            .orElseThrow();
+    Key startTimeKey = findMarkerKey(":start-time");
     CompletableFuture<CommandResult> restore;
     try (Transaction application = client.beginTransaction()) {
       // Only the deletion of the marker, which follows the comparison, waits for this lock.
       application.getForUpdate(startTimeKey);
       restore = CompletableFuture.supplyAsync(() -> runRestore("--resume"));
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .until(
-              () -> {
-                application.getForUpdate(startTimeKey);
-                return hasLockWaiter(startTimeKey);
-              });
+      waitUntilLockHasWaiter(application, startTimeKey);
       application.add(FIRST_KEY, -5);
       application.commit();
     }
@@ -320,6 +362,16 @@ final class RestoreProcessTest {
     String file = directory.resolve("failed.backup").toString();
     assertThat(runCommand("backup", file).assertExitCode(1).errors())
         .contains("incomplete restore");
+  }
+
+  private static void waitUntilLockHasWaiter(Transaction holder, Key key) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              holder.getForUpdate(key);
+              return hasLockWaiter(key);
+            });
   }
 
   private static boolean hasLockWaiter(Key key) {
@@ -379,9 +431,7 @@ final class RestoreProcessTest {
   private static void killRestoreAfterFirstBatch(Path file, String... options) throws Exception {
     try (Transaction blocker = client.beginTransaction()) {
       blocker.getForUpdate(LAST_KEY);
-      ProcessBuilder builder = createProcess("restore", file.toString());
-      builder.command().addAll(List.of(options));
-      Process restore = builder.start();
+      Process restore = createProcess("restore", file.toString(), options).start();
       try {
         waitUntilFirstBatchCommits(blocker);
       } finally {
@@ -469,13 +519,15 @@ final class RestoreProcessTest {
     return CommandResult.runCommand(command.toArray(String[]::new));
   }
 
-  private static ProcessBuilder createProcess(String command, String file) throws IOException {
+  private static ProcessBuilder createProcess(String command, String file, String... options)
+      throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String connect = "--connect=" + cluster.getConnectString();
     ProcessBuilder builder =
         new ProcessBuilder(java, Main.class.getName(), command, connect, file)
             .directory(directory.toRealPath().toFile())
             .redirectError(ProcessBuilder.Redirect.DISCARD);
+    builder.command().addAll(List.of(options));
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     return builder;
   }

@@ -70,8 +70,11 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Long requestedTimestamp = time == null ? null : parseTime(time);
     Key prefix = Key.of(prefixText);
-    try (ProbeKvClient client = cluster.connectClient()) {
-      if (!resume) {
+    try (ProbeKvClient client = cluster.connectClient();
+        ResumedMonitors resumedMonitors = new ResumedMonitors()) {
+      if (resume) {
+        resumedMonitors.startMonitors(client, prefix, spec.commandLine().getErr());
+      } else {
         requireNoKeys(client, prefix);
       }
       BackupIndex index = VerifyBackupCommand.verifyBackup(path, spec.commandLine());
@@ -98,7 +101,11 @@ public final class RestoreCommand implements Callable<Integer> {
               index, timestamp, prefix, RestorePoint.MAX_BUFFERED_BYTES, temporaryDirectory)) {
         long keyCount =
             restorePoint(
-                client, point, Objects.equals(startedTimestamp, timestamp), interval != null);
+                client,
+                point,
+                resumedMonitors,
+                Objects.equals(startedTimestamp, timestamp),
+                interval != null);
         spec.commandLine()
             .getOut()
             .printf(
@@ -113,14 +120,16 @@ public final class RestoreCommand implements Callable<Integer> {
 
   /** Returns the number of keys. */
   private long restorePoint(
-      ProbeKvClient client, RestorePoint point, boolean isStarted, boolean isPartial)
+      ProbeKvClient client,
+      RestorePoint point,
+      ResumedMonitors resumedMonitors,
+      boolean isStarted,
+      boolean isPartial)
       throws IOException, InterruptedException {
     PrintWriter messages = spec.commandLine().getErr();
     int threadCount = cluster.getThreadCount(client, ClusterAccess.RESTORE_THREADS_PER_SERVER);
-    RestoreMarker marker = new RestoreMarker(point);
-    long earlierLeaseId = isStarted ? client.getLong(marker.getRunKey().toString()) : 0;
     if (isStarted) {
-      if (earlierLeaseId == 0) {
+      if (client.getLong(new RestoreMarker(point).getRunKey().toString()) == 0) {
         throw new IllegalStateException(
             "release 1.0.0 or earlier began this restore; resume it with that release's command");
       }
@@ -129,9 +138,8 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     ProgressReporter progress =
         new ProgressReporter(messages, "Restoring", point.listRanges().size());
-    long cursorTimestamp = isStarted ? client.getLong(marker.getCursorKey().toString()) : 0;
-    try (RestoreWriteMonitor monitor =
-        new RestoreWriteMonitor(client, marker, point.prefix, cursorTimestamp, messages)) {
+    try (RestoreWriteMonitor monitor = openMonitor(client, point, resumedMonitors, isStarted)) {
+      RestoreMarker marker = monitor.getMarker();
       if (isStarted) {
         // The monitor has started, so it sees a delete that follows a range's comparison.
         RestoreAudit.checkCluster(
@@ -144,10 +152,7 @@ public final class RestoreCommand implements Callable<Integer> {
                   : marker.listStartWrites(System.currentTimeMillis()));
       startWrites.add(monitor.createCursorWrite());
       writeMarker(client, marker, runId -> (runId != null) == isStarted, startWrites);
-      monitor.keepLease();
-      if (isStarted) {
-        client.getFeedAdmin().setLease(earlierLeaseId, false);
-      }
+      monitor.startCursorWrites();
       // Each thread keeps its loader, so that its ranges' waits for the feed overlap.
       Map<Thread, BackupLoader> loadersByThread = new ConcurrentHashMap<>();
       SlotRanges.processRanges(
@@ -192,8 +197,24 @@ public final class RestoreCommand implements Callable<Integer> {
                 .toList());
         throw e;
       }
+      monitor.releaseLease();
     }
     return progress.getKeyCount();
+  }
+
+  private RestoreWriteMonitor openMonitor(
+      ProbeKvClient client,
+      RestorePoint point,
+      ResumedMonitors resumedMonitors,
+      boolean isStarted) {
+    RestoreMarker marker = new RestoreMarker(point);
+    RestoreWriteMonitor resumed = isStarted ? resumedMonitors.takeMonitor(marker) : null;
+    if (resumed != null) {
+      return resumed;
+    }
+    long cursorTimestamp = isStarted ? client.getLong(marker.getCursorKey().toString()) : 0;
+    return new RestoreWriteMonitor(
+        client, marker, point.prefix, cursorTimestamp, spec.commandLine().getErr());
   }
 
   /** Damage is never skipped silently: only an explicit time before it is restored. */

@@ -8,6 +8,7 @@ import io.probekv.protocol.Write;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,10 @@ final class RestoreMarker {
   private final byte[] runId = Decimals.formatLong(new SecureRandom().nextLong() | 1);
 
   RestoreMarker(RestorePoint point) {
-    String name = formatBackupName(point.index.getState().header(), point.prefix) + point.timestamp;
+    this(formatBackupName(point.index.getState().header(), point.prefix) + point.timestamp);
+  }
+
+  private RestoreMarker(String name) {
     counterKey = Key.of(name);
     startTimeKey = Key.of(name + ":start-time");
     hashSumKey = Key.of(name + ":hash-sum");
@@ -53,13 +57,23 @@ final class RestoreMarker {
     return null;
   }
 
+  /** Lists the unfinished restores of any backup with {@code prefix}. */
+  static List<RestoreMarker> listMarkers(Key prefix, List<ScanEntry> markerEntries) {
+    Pattern counter = Pattern.compile(".*" + formatPrefixName(prefix) + "\\d{1,18}");
+    return markerEntries.stream()
+        .map(entry -> entry.key().toString())
+        .filter(counter.asMatchPredicate())
+        .map(RestoreMarker::new)
+        .toList();
+  }
+
   private static String formatBackupName(BackupBlock.Header header, Key prefix) {
-    return "%s%016x-%016x-%08x-"
-        .formatted(
-            PREFIX,
-            header.clusterId(),
-            header.backupId(),
-            BlockReader.computeChecksum(prefix.getBytes()));
+    return "%s%016x-%016x%s"
+        .formatted(PREFIX, header.clusterId(), header.backupId(), formatPrefixName(prefix));
+  }
+
+  private static String formatPrefixName(Key prefix) {
+    return "-%08x-".formatted(BlockReader.computeChecksum(prefix.getBytes()));
   }
 
   boolean isOwnKey(Key key) {
@@ -71,8 +85,9 @@ final class RestoreMarker {
         || key.startsWith(progressPrefix);
   }
 
+  /** All runs of a restore share one lease, so that a killed run leaves none of its own. */
   long getLeaseId() {
-    return Decimals.parseLong(runId).orElseThrow();
+    return UUID.nameUUIDFromBytes(counterKey.getBytes()).getMostSignificantBits();
   }
 
   /**

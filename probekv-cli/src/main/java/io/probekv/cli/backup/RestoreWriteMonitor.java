@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds in the change feed the writes to restored keys that follow the load. The comparison reads
  * each range at its own snapshot, so it cannot see those after that snapshot. It also finds an
- * application's writes during the load, which would overwrite a deleted or expired key. Its lease
- * outlasts an incomplete load, so that a later run can continue from the marker's cursor.
+ * application's writes during the load, which would overwrite a deleted or expired key. Only a
+ * successful run ends the lease, so that a later run can continue from the marker's cursor.
  */
 final class RestoreWriteMonitor implements AutoCloseable {
   private record FoundWrite(Key key, long timestamp) {}
@@ -63,7 +63,7 @@ final class RestoreWriteMonitor implements AutoCloseable {
   /** Completes when {@link #readTimestamp} next rises, or fails with {@link #loadReader}. */
   private volatile CompletableFuture<Boolean> nextProgress = new CompletableFuture<>();
 
-  private volatile boolean keepsLease;
+  private volatile boolean writesCursor;
   private volatile long readTimestamp;
   private volatile long loadedTimestamp = Long.MAX_VALUE;
   private volatile long comparedTimestamp = Long.MAX_VALUE;
@@ -131,13 +131,22 @@ final class RestoreWriteMonitor implements AutoCloseable {
     }
   }
 
-  Write createCursorWrite() {
-    return marker.createCursorWrite(startTimestamp);
+  RestoreMarker getMarker() {
+    return marker;
   }
 
-  /** Call it once the marker has this run's id, by which a later run ends the lease. */
-  void keepLease() {
-    keepsLease = true;
+  Write createCursorWrite() {
+    return marker.createCursorWrite(Math.max(startTimestamp, readTimestamp));
+  }
+
+  /** Call it once the marker has this run's id. */
+  void startCursorWrites() {
+    writesCursor = true;
+  }
+
+  /** Call it once the restore has succeeded. Until then another run may depend on the lease. */
+  void releaseLease() {
+    lease.close();
   }
 
   /** Completes once the feed has shown that no application wrote a key before this call. */
@@ -169,7 +178,7 @@ final class RestoreWriteMonitor implements AutoCloseable {
     readTimestamp = timestamp;
     nextProgress = new CompletableFuture<>();
     progress.complete(true);
-    if (keepsLease) {
+    if (writesCursor) {
       writeCursor(marker.createCursorWrite(timestamp));
     }
   }
@@ -209,7 +218,6 @@ final class RestoreWriteMonitor implements AutoCloseable {
     new Thread(reader, "restore-write-monitor").start();
     SlotRanges.awaitResult(loadReader);
     writeCursor(new Write.Delete(marker.getCursorKey()));
-    keepsLease = false;
   }
 
   /** Throws {@link IllegalStateException} if a restored key has been written so far. */
@@ -287,8 +295,5 @@ final class RestoreWriteMonitor implements AutoCloseable {
     loadReader.cancel(true);
     reader.cancel(true);
     timestampThread.shutdownNow();
-    if (!keepsLease) {
-      lease.close();
-    }
   }
 }
