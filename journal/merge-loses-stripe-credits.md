@@ -10,6 +10,8 @@
 
 ## Moved sums
 
+This was the rule up to 486420a9, whose stored sums still count by it. [Epoch sums](stripe-loss-counts-credits-twice.md) have replaced it for new moves.
+
 **The rule.** A move destroys no information on a stripe. The stripe adds what it gives to its *moved sum*, and the home value adds the same to its own.
 The counter is the home value, plus the stripes, plus any excess of the stripes' moved sums over the home value's. Only a loss on the home shard causes an excess.
 Every move writes the same keys under the same locks as before, and waits for no replica, so the home value covers the same debits.
@@ -24,20 +26,6 @@ A stripe's moved sum never restarts. A merge closes the stripe instead of deleti
 
 **Costs.** A stripe that has had credits stays stored for good, with its key and 19 bytes. Adding stripes takes one more round trip, for a locking read of them.
 A server of 575246bb would drop a moved sum at its next add, so such values have a kind of their own, at which that build stops.
-
-## Open: the same loss on a stripe's shard
-
-If the stripe's shard loses a move, its survivor's credits count there and at home: 5 becomes 10 (`OpenCommitBugsTest`). The moved sums reveal that loss, but not
-which of the stripe's credits are older than it.
-
-**Failed attempt.** In 63c4e959, a stripe stored the loss epoch of its credits, and those of earlier epochs counted as moved. One loss on one stripe was then exact.
-But the home value has one sum for all stripes and all losses. A model tester showed that what one stripe had lost cancelled 3,000 durable credits on another
-stripe's shard, and likewise at a second loss of the same shard. I had seen that, and wrongly accepted it because the total still matched the surviving stripes.
-Dropping a credit that no disk has lost is worse than the double count, so it was undone. `StripeLossTest.secondLossOfTheStripesShardKeepsItsDurableCredits` guards that.
-A fix needs a moved sum and an epoch for each stripe in the home value, which was not tried.
-
-Such a loss also leaves the home value's moved sum ahead, until a put, an uncovered debit or the last merge. A model tester showed that a later loss on the home shard
-then hides up to that amount (`OpenStripeBugsTest`). Correcting the sum at the next funding or read would not close this, because the lost move can be that correction.
 
 **Tests.** `StripeLossTest`, `ShardDataTest.readHasTheMovesOfItsTimestampWhenTheyApplyOutOfOrder`, `UnfinalizedStripeTest`, and the script above, which also empties the stripes with a put.
 

@@ -93,7 +93,12 @@ final class SchemaTest {
   void releasedClientsCanReadEveryReply() {
     // These belong to the physical writes of striped counters, which no reply contains.
     List<String> serverOnlyAdditions =
-        List.of("AddStripes.delta", "AddStripes.movedDelta", "ValueKind.STRIPED_WITH_MOVES");
+        List.of(
+            "AddStripes.delta",
+            "AddStripes.movedDelta",
+            "ValueKind.STRIPED_WITH_MOVES",
+            "ValueKind.STRIPED_WITH_EPOCHS",
+            "Write.AddEpochSums");
     assertThat(findUnreadableAdditions(Reply.class, releasedVersion))
         .filteredOn(addition -> !serverOnlyAdditions.contains(addition))
         .as(

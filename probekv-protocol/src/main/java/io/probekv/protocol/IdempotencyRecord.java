@@ -121,7 +121,7 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
   private static IdempotencyRecord decodeAnyRecord(Key key, byte[] value, ValueKind kind) {
     IdempotencyRecord record =
         switch (kind) {
-          case PLAIN, STRIPED, STRIPED_WITH_MOVES -> null;
+          case PLAIN, STRIPED, STRIPED_WITH_MOVES, STRIPED_WITH_EPOCHS -> null;
           case RECORD -> tryDecode(value);
           case UNTYPED -> tryDecodeFormat1(value);
         };

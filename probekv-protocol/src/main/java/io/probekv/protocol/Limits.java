@@ -47,9 +47,8 @@ public final class Limits {
       return describeExcess("key length", write.key().getBytes().length, MAX_KEY_BYTES);
     }
     if (write.key().isStripe()
-        || write instanceof Write.AddStripes
-        || (write instanceof Write.Put put
-            && (put.kind() == ValueKind.STRIPED || put.kind() == ValueKind.STRIPED_WITH_MOVES))) {
+        || write.asAddStripes() != null
+        || (write instanceof Write.Put put && put.kind() != null && put.kind().isStriped())) {
       return STRIPE_ACCESS;
     }
     if (write instanceof Write.Put put) {

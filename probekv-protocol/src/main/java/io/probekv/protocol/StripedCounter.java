@@ -1,6 +1,8 @@
 package io.probekv.protocol;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -16,10 +18,11 @@ import java.util.List;
  * </ol>
  *
  * @param movedSum the sum of the listed stripes' {@link StripeValue#movedSum} that {@code
- *     homeValue} accounts for. It is behind theirs only if the home shard has lost a move of
- *     credits.
+ *     homeValue} accounts for
+ * @param epochSums how much of each listed stripe's {@link StripeValue#computeTotals} {@code
+ *     homeValue} accounts for
  */
-public record StripedCounter(long homeValue, int stripeCount, long movedSum) {
+public record StripedCounter(long homeValue, int stripeCount, long movedSum, EpochSums epochSums) {
   public static final int MAX_STRIPE_COUNT = (1 << 12) - 1;
   public static final long MAX_STRIPE_VALUE = 1L << 50;
 
@@ -40,37 +43,68 @@ public record StripedCounter(long homeValue, int stripeCount, long movedSum) {
 
   private static final int ENCODED_BYTES = Long.BYTES + Short.BYTES;
 
+  /**
+   * Is set in the stored {@code stripeCount} if {@code epochSums} follow. A coordinator of commit
+   * 486420a9 then stops at the negative count, instead of writing the counter without them.
+   */
+  private static final int EPOCH_SUMS_FLAG = 1 << 15;
+
   public StripedCounter(long homeValue, int stripeCount) {
-    this(homeValue, stripeCount, 0);
+    this(homeValue, stripeCount, 0, EpochSums.EMPTY);
+  }
+
+  /** Returns a counter that accounts for all credits of {@code emptiedStripes}. */
+  public static StripedCounter of(long homeValue, List<StripeValue> emptiedStripes) {
+    return new StripedCounter(
+        homeValue,
+        emptiedStripes.size(),
+        emptiedStripes.stream().mapToLong(StripeValue::movedSum).sum(),
+        EpochSums.addAll(emptiedStripes.stream().map(StripeValue::epochSums).toList()));
   }
 
   public static StripedCounter decodeValue(byte[] value) {
     ByteBuffer buffer = ByteBuffer.wrap(value);
     return new StripedCounter(
-        buffer.getLong(), buffer.getShort(), buffer.hasRemaining() ? buffer.getLong() : 0);
+        buffer.getLong(),
+        buffer.getShort() & (EPOCH_SUMS_FLAG - 1),
+        buffer.hasRemaining() ? buffer.getLong() : 0,
+        EpochSums.wrap(Arrays.copyOfRange(value, buffer.position(), value.length)));
   }
 
-  /** Omits a {@code movedSum} of 0, which gives the layout of cluster version 1. */
+  /** Omits the sums if there are none, which gives the layout of cluster version 1. */
   public byte[] encodeValue() {
+    boolean hasSums = getKind() != ValueKind.STRIPED;
     ByteBuffer buffer =
-        ByteBuffer.allocate(ENCODED_BYTES + (movedSum == 0 ? 0 : Long.BYTES))
+        ByteBuffer.allocate(
+                ENCODED_BYTES + (hasSums ? Long.BYTES + epochSums.getBytes().length : 0))
             .putLong(homeValue)
-            .putShort((short) stripeCount);
-    return (movedSum == 0 ? buffer : buffer.putLong(movedSum)).array();
+            .putShort((short) (stripeCount | (epochSums.isEmpty() ? 0 : EPOCH_SUMS_FLAG)));
+    return (hasSums ? buffer.putLong(movedSum).put(epochSums.getBytes()) : buffer).array();
   }
 
   /**
-   * Returns the counter's value, given all its {@code stripes}. That includes the credits of moves
-   * that the home shard has lost. See journal/merge-loses-stripe-credits.md.
+   * Returns the counter's value, given all its {@code stripes}. Each credit counts once, whichever
+   * shards have lost its move. See journal/merge-loses-stripe-credits.md.
    */
   public long computeValue(List<StripeValue> stripes) {
-    long value = homeValue;
-    long lostSum = -movedSum;
-    for (StripeValue stripe : stripes) {
-      value += stripe.creditSum();
-      lostSum += stripe.movedSum();
+    return mergeStripes(stripes).homeValue;
+  }
+
+  /** Returns this counter without its {@code lastStripes}, and with their credits at home. */
+  public StripedCounter mergeStripes(List<StripeValue> lastStripes) {
+    int remainingCount = stripeCount - lastStripes.size();
+    List<EpochSums> totals = new ArrayList<>(lastStripes.size());
+    long remainingMovedSum = movedSum;
+    for (int i = 0; i < lastStripes.size(); i++) {
+      totals.add(lastStripes.get(i).computeTotals(remainingCount + 1 + i));
+      remainingMovedSum -= lastStripes.get(i).movedSum();
     }
-    return value + Math.max(0, lostSum);
+    long value = homeValue + EpochSums.addAll(totals).computeExcess(epochSums);
+    // All stripes share movedSum, so only the last merge can tell which lost moves it lacks.
+    return remainingCount == 0
+        ? new StripedCounter(value + Math.max(0, -remainingMovedSum), 0)
+        : new StripedCounter(
+            value, remainingCount, remainingMovedSum, epochSums.limitStripes(remainingCount));
   }
 
   /** Returns the write that stores this counter, which is a plain one if it has no stripes. */
@@ -82,6 +116,9 @@ public record StripedCounter(long homeValue, int stripeCount, long movedSum) {
 
   /** Returns the kind under which {@link #encodeValue} is written and stored. */
   public ValueKind getKind() {
+    if (!epochSums.isEmpty()) {
+      return ValueKind.STRIPED_WITH_EPOCHS;
+    }
     return movedSum == 0 ? ValueKind.STRIPED : ValueKind.STRIPED_WITH_MOVES;
   }
 

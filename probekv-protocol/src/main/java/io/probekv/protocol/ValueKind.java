@@ -21,7 +21,10 @@ public enum ValueKind {
    * would drop that sum refuses it. Reads return it as {@link #STRIPED}.
    */
   @Since(value = ClusterVersions.SECOND, revised = true)
-  STRIPED_WITH_MOVES;
+  STRIPED_WITH_MOVES,
+  /** Like {@link #STRIPED_WITH_MOVES}, for a value with {@link EpochSums}. */
+  @Since(value = ClusterVersions.SECOND, revised = true)
+  STRIPED_WITH_EPOCHS;
 
   /** The kinds of a reply whose values are all {@link #PLAIN}. */
   public static final byte[] ALL_PLAIN = new byte[0];
@@ -29,7 +32,7 @@ public enum ValueKind {
   private static final ValueKind[] VALUES = values();
 
   public boolean isStriped() {
-    return this == STRIPED || this == STRIPED_WITH_MOVES;
+    return this == STRIPED || this == STRIPED_WITH_MOVES || this == STRIPED_WITH_EPOCHS;
   }
 
   /** Returns the byte that represents this kind in a reply. */

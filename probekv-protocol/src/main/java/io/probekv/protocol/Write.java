@@ -16,6 +16,11 @@ public sealed interface Write extends Operation {
     return null;
   }
 
+  /** Returns this write without any {@link EpochSums} if it adds or moves stripes, or null. */
+  default @Nullable AddStripes asAddStripes() {
+    return null;
+  }
+
   /** Stores a value that lives for at least {@code ttlMs}, or forever if that is 0. */
   @Tag(0)
   record Put(Key key, byte[] value, long ttlMs, ValueKind kind) implements Write {
@@ -93,9 +98,9 @@ public sealed interface Write extends Operation {
       this(key, currentCount, stripeCount, 0, 0);
     }
 
-    /** Returns one side of a move of {@code amount} from stripes to their home value. */
-    public static AddStripes createMove(Key key, long amount) {
-      return new AddStripes(key, 0, 0, key.isStripe() ? -amount : amount, amount);
+    @Override
+    public AddStripes asAddStripes() {
+      return this;
     }
 
     public boolean isMove() {
@@ -105,6 +110,49 @@ public sealed interface Write extends Operation {
     @Override
     public Add asAdd() {
       return new Add(key, delta, key.isStripe() ? StripedCounter.STRIPE_BIAS : NO_FLOOR);
+    }
+  }
+
+  /** An {@link AddStripes} that also adds {@code encodedSums} to the key's {@link EpochSums}. */
+  @Since(value = ClusterVersions.SECOND, revised = true)
+  @Tag(4)
+  record AddEpochSums(
+      Key key, int currentCount, int stripeCount, long delta, long movedDelta, byte[] encodedSums)
+      implements Write {
+    public static AddEpochSums of(AddStripes addition, EpochSums sums) {
+      return new AddEpochSums(
+          addition.key(),
+          addition.currentCount(),
+          addition.stripeCount(),
+          addition.delta(),
+          addition.movedDelta(),
+          sums.getBytes());
+    }
+
+    /**
+     * Returns one side of a move from stripes to their home value. The sums total {@code amount}.
+     */
+    public static AddEpochSums createMove(Key key, long amount, EpochSums sums) {
+      return of(new AddStripes(key, 0, 0, key.isStripe() ? -amount : amount, 0), sums);
+    }
+
+    public EpochSums getEpochSums() {
+      return EpochSums.wrap(encodedSums);
+    }
+
+    @Override
+    public AddStripes asAddStripes() {
+      return new AddStripes(key, currentCount, stripeCount, delta, movedDelta);
+    }
+
+    @Override
+    public Add asAdd() {
+      return asAddStripes().asAdd();
+    }
+
+    @Override
+    public int getSizeBytes() {
+      return key.getBytes().length + encodedSums.length;
     }
   }
 }

@@ -32,17 +32,17 @@ public record GatheredCounter(long value, List<StripeValue> stripes) {
     boolean keepsStripes =
         number.isPresent() && StripedCounter.isValidHomeValue(number.getAsLong());
     List<Write> stripeWrites = new ArrayList<>();
-    long movedSum = 0;
+    List<StripeValue> emptiedStripes = new ArrayList<>();
     for (int i = 0; i < stripes.size(); i++) {
-      StripeValue emptied = stripes.get(i).moveCredits(recordsMoves, !keepsStripes);
-      movedSum += emptied.movedSum();
+      StripeValue emptied = stripes.get(i).moveCredits(i + 1, recordsMoves, !keepsStripes);
+      emptiedStripes.add(emptied);
       if (!emptied.equals(stripes.get(i))) {
         stripeWrites.add(emptied.toWrite(write.key().getStripe(i + 1)));
       }
     }
     writes.add(
         keepsStripes
-            ? new StripedCounter(number.getAsLong(), stripes.size(), movedSum).toWrite(write.key())
+            ? StripedCounter.of(number.getAsLong(), emptiedStripes).toWrite(write.key())
             : result);
     writes.addAll(stripeWrites);
   }

@@ -3,6 +3,7 @@ package io.probekv.core.txn;
 import io.micrometer.core.instrument.Counter;
 import io.probekv.core.stripe.StripePlanner;
 import io.probekv.core.txn.context.CoordinatorContext;
+import io.probekv.protocol.EpochSums;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.StripeValue;
 import io.probekv.protocol.StripedCounter;
@@ -85,30 +86,36 @@ final class Restriper {
 
     private void addStripes(@Nullable TxnOptions begin, List<Key> stripes, TxnReply.Values values) {
       List<Write> writes = new ArrayList<>();
-      long movedSum = 0;
+      List<StripeValue> opened = new ArrayList<>();
       for (int i = 0; i < stripes.size(); i++) {
-        StripeValue opened = parseStripe(values, i).moveCredits(context.canRecordMoves(), false);
-        movedSum += opened.movedSum();
-        writes.add(opened.toWrite(stripes.get(i)));
+        opened.add(emptyStripe(stripes.get(i), parseStripe(values, i), false));
+        writes.add(opened.get(i).toWrite(stripes.get(i)));
       }
-      writes.add(0, new Write.AddStripes(key, currentCount, targetCount, 0, movedSum));
+      StripedCounter added = StripedCounter.of(0, opened);
+      var addition = new Write.AddStripes(key, currentCount, targetCount, 0, added.movedSum());
+      EpochSums sums = added.epochSums();
+      writes.add(0, sums.isEmpty() ? addition : Write.AddEpochSums.of(addition, sums));
       commitWrites(begin, writes);
     }
 
     private void fundHome(List<Key> stripes, TxnReply.Values values) {
-      List<Write.AddStripes> moves = new ArrayList<>();
+      List<Write.AddEpochSums> moves = new ArrayList<>();
       long total = 0;
       for (int i = 0; i < stripes.size(); i++) {
+        StripeValue stripe = parseStripe(values, i);
+        int lossEpoch = stripe.findLastEpoch();
         long amount =
-            Math.min(
-                parseStripe(values, i).creditSum(), StripedCounter.MAX_DELTA_MAGNITUDE - total);
+            Math.min(stripe.getUnmovedSum(lossEpoch), StripedCounter.MAX_DELTA_MAGNITUDE - total);
         if (amount > 0) {
-          moves.add(Write.AddStripes.createMove(stripes.get(i), amount));
+          EpochSums sums = EpochSums.of(stripes.get(i).getStripeIndex(), lossEpoch, amount);
+          moves.add(Write.AddEpochSums.createMove(stripes.get(i), amount, sums));
           total += amount;
         }
       }
       if (total > 0) {
-        moves.add(Write.AddStripes.createMove(key, total));
+        EpochSums sums =
+            EpochSums.addAll(moves.stream().map(Write.AddEpochSums::getEpochSums).toList());
+        moves.add(Write.AddEpochSums.createMove(key, total, sums));
       }
       boolean recordsMoves = context.canRecordMoves();
       commitWrites(
@@ -133,19 +140,16 @@ final class Restriper {
     private void mergeStripes(StripedCounter counter, List<Key> stripes, TxnReply.Values values) {
       List<Write> writes = new ArrayList<>();
       List<StripeValue> merged = new ArrayList<>();
-      long sum = counter.homeValue();
-      long movedSum = counter.movedSum();
       for (int i = 0; i < stripes.size(); i++) {
-        StripeValue stripe = parseStripe(values, i);
-        merged.add(stripe);
-        sum += stripe.creditSum();
-        movedSum -= stripe.movedSum();
-        writes.add(stripe.moveCredits(context.canRecordMoves(), true).toWrite(stripes.get(i)));
+        merged.add(parseStripe(values, i));
+        writes.add(emptyStripe(stripes.get(i), merged.get(i), true).toWrite(stripes.get(i)));
       }
-      // The credits of lost moves are only known from all stripes, so the last merge takes them.
-      long homeValue = targetCount == 0 ? counter.computeValue(merged) : sum;
-      writes.add(new StripedCounter(homeValue, targetCount, movedSum).toWrite(key));
+      writes.add(counter.mergeStripes(merged).toWrite(key));
       commitWrites(null, writes);
+    }
+
+    private StripeValue emptyStripe(Key stripe, StripeValue value, boolean closesStripe) {
+      return value.moveCredits(stripe.getStripeIndex(), context.canRecordMoves(), closesStripe);
     }
 
     /** Lists the stripes that the counter has with {@code toCount}, but not {@code fromCount}. */

@@ -42,9 +42,10 @@ final class AttemptCoverage implements Predicate<Envelope> {
   }
 
   private void recordWrite(TxnId txnId, Write write) {
-    if (write instanceof Write.AddStripes addition && !addition.isMove()) {
+    Write.AddStripes addition = write.asAddStripes();
+    if (addition != null && !addition.isMove()) {
       kindsByTransaction.put(txnId, "that add stripes");
-    } else if (write instanceof Write.AddStripes) {
+    } else if (addition != null) {
       kindsByTransaction.put(txnId, "that fund a home value");
     } else if (write.key().isStripe()
         && (write instanceof Write.Delete

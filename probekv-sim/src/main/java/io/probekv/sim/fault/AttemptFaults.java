@@ -68,7 +68,8 @@ final class AttemptFaults {
       withdrawnIds.add(acquire.txnId());
     } else if (envelope.message() instanceof ShardMessage.Prepare prepare
         && prepare.writes().stream()
-            .anyMatch(write -> write instanceof Write.AddStripes addition && !addition.isMove())) {
+            .map(Write::asAddStripes)
+            .anyMatch(addition -> addition != null && !addition.isMove())) {
       homeShardIds.put(prepare.txnId(), prepare.shardId());
       onTarget.accept(prepare.shardId());
     }

@@ -3,6 +3,7 @@ package io.probekv.sim.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.StripeValue;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
@@ -17,7 +18,6 @@ import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.disk.SimDisk;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -123,8 +123,10 @@ final class AcceptLossTest extends TwoShardFixture {
     simulator.runForMs(20);
     assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
     simulator.runForMs(20);
-    return new String(
-        getLeader(1).getShard(1).readAppliedValue(secondKey.getStripe(1)), StandardCharsets.UTF_8);
+    StripeValue stripe =
+        StripeValue.decodeValue(getLeader(1).getShard(1).readAppliedValue(secondKey.getStripe(1)));
+    assertThat(stripe.isClosed()).isFalse();
+    return Long.toString(stripe.creditSum());
   }
 
   @Test

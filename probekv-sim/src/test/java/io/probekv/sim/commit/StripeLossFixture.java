@@ -3,6 +3,7 @@ package io.probekv.sim.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.StripeValue;
+import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
@@ -13,6 +14,15 @@ import java.util.List;
 
 /** Stripes the second key, whose home is shard 2, onto shard 1. */
 abstract class StripeLossFixture extends LostDiskFixture {
+  /** An add of this amount reads and rewrites all stripes. */
+  static final long LARGE_DELTA = StripedCounter.MAX_DELTA_MAGNITUDE + 1;
+
+  StripeLossFixture() {}
+
+  StripeLossFixture(int clusterVersion) {
+    super(clusterVersion);
+  }
+
   /** Each commit adds 1 to the first key and to the second key's stripe, both on shard 1. */
   void commitFiveStripeCredits() {
     commitWrite(coordinator, SimTransaction.createPut(secondKey, "0"));

@@ -8,9 +8,10 @@ import io.probekv.sim.cluster.SimServer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An accepted loss of a counter's home shard takes no credit from the stripes on other shards. */
+/** After accepted losses, a counter has each credit once that its home value or a stripe kept. */
 final class StripeLossTest extends StripeLossFixture {
   @ParameterizedTest
   @ValueSource(strings = {"funding", "merge", "debit", "put", "text", "delete"})
@@ -90,6 +91,69 @@ final class StripeLossTest extends StripeLossFixture {
     loseStripeShardExcept(stopStripeFollower());
 
     assertThat(readBothKeys().get(1)).isEqualTo("10");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"funding, 5", "merge, 5", "debit, 4", "put, 4"})
+  void moveThatTheStripesSurvivorMissedCountsCreditsOnce(String operationName, long balance) {
+    commitFiveStripeCredits();
+    SimServer survivor = stopStripeFollower();
+    moveCredits(operationName);
+
+    loseStripeShardExcept(survivor);
+
+    assertThat(readBothKeys()).containsExactly("5", Long.toString(balance));
+    assertCounterAcceptsWrites(balance);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7})
+  void fundingDoesNotRepeatAMoveThatTheStripeHasLost(int creditCount) {
+    commitFiveStripeCredits();
+    SimServer survivor = stopStripeFollower();
+    moveCredits("funding");
+    loseStripeShardExcept(survivor);
+    commitCredits(creditCount);
+    assertThat(readStripe().getUnmovedSum(1)).isEqualTo(creditCount);
+
+    restripeSecondKey(1, 1);
+
+    assertThat(readStripe().getUnmovedSum(1)).isZero();
+    assertThat(readBothKeys().get(1)).isEqualTo(Long.toString(5 + creditCount));
+    assertCounterAcceptsWrites(5 + creditCount);
+  }
+
+  @Test
+  void creditsThatAStripeHasLostHideNoLaterLostMove() {
+    commitFiveStripeCredits();
+    SimServer survivor = stopStripeFollower();
+    commitCredits(3);
+    moveCredits("funding");
+    loseStripeShardExcept(survivor);
+    commitCredits(2);
+    observer.kill();
+    restripeSecondKey(1, 1);
+    assertThat(readStripe().epochSums().getSum(1, 1)).isEqualTo(2);
+
+    loseHomeShardExceptObserver();
+
+    assertThat(readBothKeys().get(1)).isEqualTo("10");
+  }
+
+  @Test
+  void stripeWithoutAnyCopyKeepsTheCreditsOfItsNextEpoch() {
+    commitFiveStripeCredits();
+    moveCredits("funding");
+    destroyDisks(
+        cluster.getServers().stream().filter(server -> server.findShard(1) != null).toList());
+    acceptLoss(1);
+    commitCredits(2);
+
+    commitWrite(coordinator, new Write.Add(secondKey, LARGE_DELTA, 0));
+    commitCredits(3);
+
+    assertThat(readStripe().getUnmovedSum(1)).isEqualTo(3);
+    assertThat(readBothKeys().get(1)).isEqualTo(Long.toString(LARGE_DELTA + 10));
   }
 
   private void assertCounterAcceptsWrites(long balance) {

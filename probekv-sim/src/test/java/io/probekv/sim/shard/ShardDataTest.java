@@ -18,8 +18,10 @@ import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import io.probekv.protocol.Decimals;
+import io.probekv.protocol.EpochSums;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanBounds;
+import io.probekv.protocol.StripeValue;
 import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
@@ -83,7 +85,7 @@ class ShardDataTest {
     Key key = Key.of("counter");
     data.addDelta(key, 10, 100);
     data.addDelta(key, 5, 300);
-    data.addStripes(new Write.AddStripes(key, 0, 3), 200);
+    addStripes(new Write.AddStripes(key, 0, 3), 200);
 
     assertThat(StoredValues.decodeValue(data.readAt(key, 150))).asString().isEqualTo("10");
     assertThat(StoredValues.decodeValue(data.readAt(key, 250)))
@@ -95,16 +97,46 @@ class ShardDataTest {
   @Test
   void readHasTheMovesOfItsTimestampWhenTheyApplyOutOfOrder() throws Exception {
     Key key = Key.of("counter");
-    data.addStripes(new Write.AddStripes(key, 0, 3, 0, 40), 100);
-    data.addStripes(Write.AddStripes.createMove(key, 5), 300);
-    data.addStripes(Write.AddStripes.createMove(key, 2), 200);
+    addStripes(new Write.AddStripes(key, 0, 3, 0, 40), 100);
+    addStripes(new Write.AddStripes(key, 0, 0, 5, 5), 300);
+    addStripes(new Write.AddStripes(key, 0, 0, 2, 2), 200);
 
     assertThat(StoredValues.decodeValue(data.readAt(key, 150)))
-        .isEqualTo(new StripedCounter(0, 3, 40).encodeValue());
+        .isEqualTo(new StripedCounter(0, 3, 40, EpochSums.EMPTY).encodeValue());
     assertThat(StoredValues.decodeValue(data.readAt(key, 250)))
-        .isEqualTo(new StripedCounter(2, 3, 42).encodeValue());
+        .isEqualTo(new StripedCounter(2, 3, 42, EpochSums.EMPTY).encodeValue());
     assertThat(StoredValues.decodeValue(data.readAt(key, 300)))
-        .isEqualTo(new StripedCounter(7, 3, 47).encodeValue());
+        .isEqualTo(new StripedCounter(7, 3, 47, EpochSums.EMPTY).encodeValue());
+  }
+
+  @Test
+  void readHasEachEpochsCreditsOfItsTimestampWhenTheyApplyOutOfOrder() throws Exception {
+    Key stripe = Key.of("counter").getStripe(1);
+    data.addDelta(stripe, 9, 100);
+    data.addStripes(Write.AddEpochSums.createMove(stripe, 4, EpochSums.of(1, 0, 4)), 0, 110);
+    addCredit(stripe, 5, 1, 120);
+    data.addStripes(Write.AddEpochSums.createMove(stripe, 2, EpochSums.of(1, 1, 2)), 1, 400);
+    addCredit(stripe, 7, 1, 200);
+    addCredit(stripe, 1, 0, 300);
+
+    long[][] rows = {{150, 5, 5, 5}, {250, 5, 12, 12}, {350, 6, 12, 12}, {400, 6, 10, 12}};
+    for (long[] row : rows) {
+      StripeValue value =
+          StripeValue.decodeValue(StoredValues.decodeValue(data.readAt(stripe, row[0])));
+      assertThat(value.getUnmovedSum(0)).isEqualTo(row[1]);
+      assertThat(value.getUnmovedSum(1)).isEqualTo(row[2]);
+      assertThat(value.computeTotals(1))
+          .isEqualTo(EpochSums.of(1, 0, row[1] + 4).add(EpochSums.of(1, 1, row[3])));
+    }
+  }
+
+  private void addCredit(Key stripe, long amount, int lossEpoch, long commitTimestamp) {
+    var credit = new Write.AddStripes(stripe, 0, 0, amount, 0);
+    data.addStripes(Write.AddEpochSums.of(credit, EpochSums.EMPTY), lossEpoch, commitTimestamp);
+  }
+
+  private void addStripes(Write.AddStripes addition, long commitTimestamp) {
+    data.addStripes(Write.AddEpochSums.of(addition, EpochSums.EMPTY), 0, commitTimestamp);
   }
 
   @ParameterizedTest

@@ -10,6 +10,7 @@ import io.probekv.core.stripe.StripeHints;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.Decimals;
+import io.probekv.protocol.EpochSums;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.StripedCounter;
@@ -489,6 +490,11 @@ final class StripedCounterTest extends StripeFixture {
   void clientCannotNameStripes() {
     assertThat(getErrorCode(commit(createPut(counter.getStripe(1), "0")))).isEqualTo(ErrorCode.ERR);
     assertThat(getErrorCode(commit(new Write.AddStripes(counter, 3, 7)))).isEqualTo(ErrorCode.ERR);
+    EpochSums sums = EpochSums.of(1, 0, 1);
+    assertThat(getErrorCode(commit(Write.AddEpochSums.createMove(counter, 1, sums))))
+        .isEqualTo(ErrorCode.ERR);
+    assertThat(getErrorCode(commit(new StripedCounter(0, 1, 0, sums).toWrite(counter))))
+        .isEqualTo(ErrorCode.ERR);
     assertThat(getErrorCode(commit(new StripedCounter(0, 1).toWrite(counter))))
         .isEqualTo(ErrorCode.ERR);
     assertThat(getErrorCode(cluster.awaitReply(beginTransaction().readKeys(counter.getStripe(1)))))

@@ -3,6 +3,7 @@ package io.probekv.sim.stripe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
+import io.probekv.protocol.EpochSums;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.StripeValue;
 import io.probekv.protocol.StripedCounter;
@@ -50,7 +51,7 @@ final class UnfinalizedStripeTest extends StripeFixture {
     restripe(countStripes());
 
     assertThat(StripeValue.decodeValue(readStoredStripe()))
-        .isEqualTo(new StripeValue(0, creditSum, false));
+        .isEqualTo(new StripeValue(0, 0, false, EpochSums.of(1, 0, creditSum)));
     assertThat(readCounter()).isEqualTo(balance);
   }
 

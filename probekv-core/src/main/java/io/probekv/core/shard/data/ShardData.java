@@ -3,7 +3,9 @@ package io.probekv.core.shard.data;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
+import io.probekv.protocol.EpochSums;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.StripeValue;
 import io.probekv.protocol.StripedKey;
 import io.probekv.protocol.Write;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -197,6 +199,7 @@ public final class ShardData {
     boolean hasVisibleAdds = false;
     long visibleDelta = 0;
     long movedDelta = 0;
+    EpochSums epochDeltas = EpochSums.EMPTY;
     int stripeCount = 0;
     while (version.getMaxTimestamp() > timestamp) {
       if (!cache.isRetained(version.getPrevious())) {
@@ -213,6 +216,9 @@ public final class ShardData {
           stripeCount = Math.max(stripeCount, listedCount);
         }
         movedDelta += StoredValues.getMovedSum(after) - StoredValues.getMovedSum(before);
+        epochDeltas =
+            epochDeltas.add(
+                StoredValues.getEpochSums(after).subtract(StoredValues.getEpochSums(before)));
       }
       version = previous;
       visitedVersionCount++;
@@ -220,7 +226,10 @@ public final class ShardData {
 
     return hasVisibleAdds
         ? StoredValues.addStripes(
-            StoredValues.addDelta(version.copyValue(), visibleDelta), stripeCount, movedDelta)
+            StoredValues.addDelta(version.copyValue(), visibleDelta),
+            stripeCount,
+            movedDelta,
+            epochDeltas)
         : expiryHistory.filterExpired(key, version.copyValue(prefixBytes), timestamp);
   }
 
@@ -268,17 +277,24 @@ public final class ShardData {
     appendCommit(key, sum, previous, commitTimestamp).markAsAdd(delta);
   }
 
-  /** Applies {@code addition} as an add. */
-  public void addStripes(Write.AddStripes addition, long commitTimestamp) {
+  /** Applies {@code addition}, which was prepared in {@code lossEpoch}, as an add. */
+  public void addStripes(Write.AddEpochSums addition, int lossEpoch, long commitTimestamp) {
     Key key = addition.key();
     long previous = retainNewest(key, loadNewest(key));
+    byte[] before = cache.getVersion(previous).copyValue();
+    Write.AddEpochSums change =
+        key.isStripe()
+            ? StripeValue.decodeValue(StoredValues.decodeValue(before))
+                .assignToEpoch(addition, lossEpoch)
+            : addition;
     byte[] stored =
         StoredValues.addStripes(
-            StoredValues.addDelta(cache.getVersion(previous).copyValue(), addition.delta()),
-            addition.stripeCount(),
-            addition.movedDelta());
+            StoredValues.addDelta(before, change.delta()),
+            change.stripeCount(),
+            change.movedDelta(),
+            change.getEpochSums());
     stripeIndex.recordValue(key, stored, commitTimestamp);
-    appendCommit(key, stored, previous, commitTimestamp).markAsAdd(addition.delta());
+    appendCommit(key, stored, previous, commitTimestamp).markAsAdd(change.delta());
   }
 
   public long getDirtyBytes() {

@@ -1,6 +1,7 @@
 package io.probekv.core.shard.data;
 
 import io.probekv.protocol.Decimals;
+import io.probekv.protocol.EpochSums;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.ValueKind;
@@ -27,7 +28,8 @@ public final class StoredValues {
     ValueKind.PLAIN,
     ValueKind.RECORD,
     ValueKind.STRIPED,
-    ValueKind.STRIPED_WITH_MOVES
+    ValueKind.STRIPED_WITH_MOVES,
+    ValueKind.STRIPED_WITH_EPOCHS
   };
 
   private StoredValues() {}
@@ -94,7 +96,8 @@ public final class StoredValues {
     if (getKind(stored) == ValueKind.STRIPED) {
       StripedCounter home = decodeStriped(stored);
       StripedCounter sum =
-          new StripedCounter(home.homeValue() + delta, home.stripeCount(), home.movedSum());
+          new StripedCounter(
+              home.homeValue() + delta, home.stripeCount(), home.movedSum(), home.epochSums());
       return encodeValue(sum.encodeValue(), NO_EXPIRY, sum.getKind());
     }
     long counter =
@@ -104,10 +107,10 @@ public final class StoredValues {
 
   /**
    * Returns the counter or stripe {@code stored} with at least {@code stripeCount} stripes, and
-   * with {@code movedDelta} added to its moved sum.
+   * with {@code movedDelta} and {@code epochDeltas} added to its sums.
    */
-  static byte[] addStripes(byte[] stored, int stripeCount, long movedDelta) {
-    if (stripeCount <= getStripeCount(stored) && movedDelta == 0) {
+  static byte[] addStripes(byte[] stored, int stripeCount, long movedDelta, EpochSums epochDeltas) {
+    if (stripeCount <= getStripeCount(stored) && movedDelta == 0 && epochDeltas.isEmpty()) {
       return stored;
     }
     long homeValue =
@@ -118,12 +121,19 @@ public final class StoredValues {
         new StripedCounter(
             homeValue,
             Math.max(stripeCount, getStripeCount(stored)),
-            getMovedSum(stored) + movedDelta);
+            getMovedSum(stored) + movedDelta,
+            getEpochSums(stored).add(epochDeltas));
     return encodeValue(counter.encodeValue(), NO_EXPIRY, counter.getKind());
   }
 
   static long getMovedSum(byte @Nullable [] stored) {
     return getKind(stored) == ValueKind.STRIPED ? decodeStriped(stored).movedSum() : 0;
+  }
+
+  static EpochSums getEpochSums(byte @Nullable [] stored) {
+    return getKind(stored) == ValueKind.STRIPED
+        ? decodeStriped(stored).epochSums()
+        : EpochSums.EMPTY;
   }
 
   static int getStripeCount(byte @Nullable [] stored) {

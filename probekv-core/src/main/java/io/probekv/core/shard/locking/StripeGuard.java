@@ -1,6 +1,7 @@
 package io.probekv.core.shard.locking;
 
 import io.probekv.core.lock.LockTable;
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.leader.LeaderContext;
@@ -8,6 +9,7 @@ import io.probekv.core.shard.leader.StripeConfirmer;
 import io.probekv.core.stripe.StripePlanner;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.Decimals;
+import io.probekv.protocol.EpochSums;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.StripeValue;
@@ -15,6 +17,7 @@ import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +35,7 @@ public final class StripeGuard {
   /** A prepared write that leaves the home key {@code key} only {@code stripeCount} stripes. */
   private record PendingMerge(ShardTransaction transaction, Key key, int stripeCount) {}
 
+  private final LeaderContext context;
   private final ShardData data;
   private final LockTable<ShardTransaction> table;
   private final Function<Key, OptionalLong> readCounter;
@@ -52,6 +56,7 @@ public final class StripeGuard {
       LeaderContext context,
       LockTable<ShardTransaction> table,
       Function<Key, OptionalLong> readCounter) {
+    this.context = context;
     this.table = table;
     this.readCounter = readCounter;
     data = context.state.getData();
@@ -89,9 +94,9 @@ public final class StripeGuard {
     byte[] value = StoredValues.decodeValue(stored);
     if (key.isStripe()) {
       StripeValue stripe = StripeValue.decodeValue(value);
-      return stripe.isClosed()
+      return stripe.isClosed() || mayHaveLostFirstMove(stripe)
           ? OptionalLong.empty()
-          : OptionalLong.of(StripedCounter.STRIPE_BIAS + stripe.creditSum());
+          : OptionalLong.of(StripedCounter.STRIPE_BIAS + stripe.getUnmovedSum(getLossEpoch()));
     }
     if (value == null) {
       return OptionalLong.empty();
@@ -103,10 +108,25 @@ public final class StripeGuard {
     return StripedCounter.isValidHomeValue(number) ? OptionalLong.of(number) : OptionalLong.empty();
   }
 
+  /**
+   * The home value may then account for more credits of epoch 0 than {@code stripe} has, and would
+   * hide new ones. The counter's next put or merge gives the stripe its epochs.
+   */
+  private boolean mayHaveLostFirstMove(StripeValue stripe) {
+    return !stripe.hasEpochs()
+        && getLossEpoch() > 0
+        && context.environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND;
+  }
+
+  private int getLossEpoch() {
+    return Math.toIntExact(LossEpochs.getEpoch(context.replica.getTerm()));
+  }
+
   /** Takes note of the {@code writes} that {@code transaction} has in the log. */
   public void recordPrepare(ShardTransaction transaction, List<Write> writes) {
     for (int i = 0; i < writes.size(); i++) {
-      if (writes.get(i) instanceof Write.AddStripes addition && !addition.isMove()) {
+      Write.AddStripes addition = writes.get(i).asAddStripes();
+      if (addition != null && !addition.isMove()) {
         pendingAdditions.values().removeIf(other -> other.released);
         pendingAdditions.put(addition.key(), transaction);
       } else if (!stripeCounts.isEmpty() && writes.get(i).asAdd() == null) {
@@ -168,9 +188,11 @@ public final class StripeGuard {
 
   private boolean isAllowed(ShardTransaction transaction, Write write) {
     Key key = write.key();
-    if (write instanceof Write.AddStripes addition) {
+    Write.AddStripes addition = write.asAddStripes();
+    if (addition != null) {
       return addition.isMove()
           ? canMoveCredits(transaction, key)
+              && (!(write instanceof Write.AddEpochSums move) || isCurrentMove(move))
           : canAddStripes(transaction, addition);
     }
     if (!isPart(key)) {
@@ -188,6 +210,18 @@ public final class StripeGuard {
   private boolean canMoveCredits(ShardTransaction transaction, Key key) {
     return table.getHeldMode(transaction, key) == LockMode.ADD
         && (key.isStripe() || stripeCounts.containsKey(key));
+  }
+
+  /**
+   * A stripe's shard may have lost a move of the credits of an earlier epoch, which must not move
+   * twice. A home value has sums only for its listed stripes, because a listing adds their totals.
+   */
+  private boolean isCurrentMove(Write.AddEpochSums move) {
+    Key key = move.key();
+    EpochSums sums = move.getEpochSums();
+    return key.isStripe()
+        ? sums.findLastEpoch(key.getStripeIndex()) == getLossEpoch()
+        : sums.limitStripes(stripeCounts.getOrDefault(key, 0)).equals(sums);
   }
 
   /** The home value and its pending adds must be within the bounds of a striped counter. */

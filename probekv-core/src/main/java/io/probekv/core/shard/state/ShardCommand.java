@@ -52,7 +52,8 @@ public sealed interface ShardCommand {
    * @param readKeys keys that are locked and not written
    * @param dependencies earlier prepares whose writes it read or replaces; it commits only after
    *     them
-   * @param lossEpoch that of the leader that logged it; applying a command does not depend on it
+   * @param lossEpoch that of the leader that logged it. Only adds to stripes with epoch sums, which
+   *     need cluster version 2, apply differently by it.
    */
   @Tag(0)
   record Prepare(

@@ -3,6 +3,7 @@ package io.probekv.core.shard.state;
 import io.probekv.core.shard.data.ExpirySweeper;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.StoredValues;
+import io.probekv.protocol.EpochSums;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
@@ -34,12 +35,19 @@ final class WriteApplier {
 
   /** If {@code isLeading}, the replaced values are retained for snapshots. */
   void applyWrites(ShardCommand.Prepare prepare, long commitTimestamp, boolean isLeading) {
+    int lossEpoch = Math.toIntExact(prepare.lossEpoch());
     for (Write write : prepare.writes()) {
       writtenBytes += write.getSizeBytes();
-      if (write instanceof Write.Add add) {
+      if (write instanceof Write.Add add && add.key().isStripe() && lossEpoch > 0) {
+        var credit = new Write.AddStripes(add.key(), 0, 0, add.delta(), 0);
+        data.addStripes(Write.AddEpochSums.of(credit, EpochSums.EMPTY), lossEpoch, commitTimestamp);
+      } else if (write instanceof Write.Add add) {
         data.addDelta(add.key(), add.delta(), commitTimestamp);
       } else if (write instanceof Write.AddStripes addition) {
-        data.addStripes(addition, commitTimestamp);
+        data.addStripes(
+            Write.AddEpochSums.of(addition, EpochSums.EMPTY), lossEpoch, commitTimestamp);
+      } else if (write instanceof Write.AddEpochSums addition) {
+        data.addStripes(addition, lossEpoch, commitTimestamp);
       } else if (write instanceof Write.Put put) {
         putValue(
             put.key(),
