@@ -1,5 +1,6 @@
 package io.probekv.server.storage;
 
+import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.storage.DamagedStorageException;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.Store;
@@ -243,16 +244,18 @@ final class RocksDatabase implements AutoCloseable {
   }
 
   /**
-   * Counts the users' keys in {@code range}. At any limit it returns the partial count as an
-   * estimate.
+   * Counts the users' keys in {@code range}. Binary stripes add only to the size. At any limit it
+   * returns the partial count as an estimate.
    *
    * @param maxSkippedEntries limits the deleted and overwritten entries between two keys
    */
   ShardSize countDataRange(KeyRange range, int maxKeyCount, long maxBytes, long maxSkippedEntries) {
     long keyCount = 0;
+    long visitedCount = 0;
     long sizeBytes = 0;
     // With an empty buffer, the iterator returns a length and copies nothing.
     byte[] emptyBuffer = new byte[0];
+    byte[] prefix = new byte[StoredValues.STRIPE_PREFIX_BYTES];
     try (Slice end = new Slice(range.end());
         ReadOptions countOptions =
             new ReadOptions()
@@ -261,9 +264,10 @@ final class RocksDatabase implements AutoCloseable {
                 .setMaxSkippableInternalKeys(maxSkippedEntries);
         RocksIterator iterator = database.newIterator(dataFamily, countOptions)) {
       iterator.seek(range.start());
-      while (iterator.isValid() && keyCount < maxKeyCount && sizeBytes < maxBytes) {
-        keyCount++;
-        sizeBytes += iterator.key(emptyBuffer) + iterator.value(emptyBuffer);
+      while (iterator.isValid() && visitedCount++ < maxKeyCount && sizeBytes < maxBytes) {
+        int valueBytes = iterator.value(prefix);
+        keyCount += valueBytes >= prefix.length && StoredValues.isBinaryStripe(prefix) ? 0 : 1;
+        sizeBytes += iterator.key(emptyBuffer) + valueBytes;
         iterator.next();
       }
       iterator.status();

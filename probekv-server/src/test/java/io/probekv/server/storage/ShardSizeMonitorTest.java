@@ -3,12 +3,19 @@ package io.probekv.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
+import io.probekv.protocol.EpochSums;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.StripeValue;
+import io.probekv.protocol.StripedCounter;
+import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ShardSize;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +54,31 @@ class ShardSizeMonitorTest {
     assertThat(measureSlot(2))
         .isEqualTo(new ShardSize(700, 700 * (KEY_BYTES + VALUE_BYTES), false));
     assertThat(measureSlot(4)).isEqualTo(new ShardSize(0, 0, false));
+  }
+
+  @Test
+  void countsAStripedCounterOnceAndAMergedStripeNever() {
+    Key key = Key.of("counter");
+    EpochSums sums = EpochSums.of(1, 0, 5);
+    List<Write> writes =
+        List.of(
+            new StripedCounter(-1, 1, 0, sums).toWrite(key),
+            new StripeValue(2, 0, false, sums).toWrite(key),
+            new StripeValue(0, 0, true, sums).toWrite(key),
+            new StripeValue(0, 5, true, EpochSums.EMPTY).toWrite(key),
+            new Write.Put(key, new byte[18], 0),
+            new Write.Put(key, new byte[0], 0));
+    writeBatch(
+        writer -> {
+          for (int index = 0; index < writes.size(); index++) {
+            Write.Put put = (Write.Put) writes.get(index);
+            writer.put(
+                encodeKey(1, index),
+                StoredValues.encodeValue(put.value(), StoredValues.NO_EXPIRY, put.kind()));
+          }
+        });
+
+    assertThat(measureSlot(1).keyCount()).isEqualTo(3);
   }
 
   @Test

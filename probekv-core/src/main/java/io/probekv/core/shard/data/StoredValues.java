@@ -18,6 +18,9 @@ public final class StoredValues {
   /** The expiry time of a value that never expires. */
   public static final long NO_EXPIRY = 0;
 
+  /** The bytes of a stored value that {@link #isBinaryStripe} needs. */
+  public static final int STRIPE_PREFIX_BYTES = 1 + Long.BYTES + Short.BYTES;
+
   static final int MAX_HEADER_BYTES = 1 + Long.BYTES;
 
   private static final int EXPIRY_FLAG = 1;
@@ -50,6 +53,11 @@ public final class StoredValues {
   public static ValueKind getKind(byte @Nullable [] stored) {
     ValueKind kind = stored == null ? ValueKind.PLAIN : KINDS[(stored[0] & 0xFF) >> 1];
     return kind.isStriped() ? ValueKind.STRIPED : kind;
+  }
+
+  /** Returns whether the stored value that starts with {@code prefix} is a stripe with sums. */
+  public static boolean isBinaryStripe(byte[] prefix) {
+    return getKind(prefix) == ValueKind.STRIPED && getStripeCount(prefix) == 0;
   }
 
   public static long getExpiry(byte @Nullable [] stored) {
