@@ -11,3 +11,8 @@ range has no sums of later ranges' striped counters, so their stripes must be re
 A start that the history queue refused also stayed in `startingCalls` for good. It now ends with its lease.
 
 **Tests.** `ScanRestartTest.rangesOfOneTransactionCountAsOneSnapshot`; checks/bugs/resp/many-ranges-lose-snapshot.py.
+
+**A new scan replaced a running one.** A model tester read that a shard had room for 256 ranges, which 16 scans can fill, and then dropped the
+inactive snapshot that was suspended first. After a restart all are inactive until they resume. A shard now has room for 16 ranges of each of its 64
+snapshots, so the second limit is gone. A replica of an earlier build skips the further ranges, and refuses to resume them.
+Each write checks up to 1,024 ranges. `ScanRestartTest.newScanDoesNotReplaceAnInheritedOneWithManyRanges` fails without the fix.

@@ -34,6 +34,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -178,6 +179,32 @@ final class ScanRestartTest extends StripeFixture {
     }
     assertThat(entries).map(ScanRestartTest::formatEntry).isEqualTo(expected);
     assertThat(laterScan.readAllPages()).isEqualTo(expected);
+  }
+
+  @Test
+  void newScanDoesNotReplaceAnInheritedOneWithManyRanges() {
+    int rangeSlots = Key.SLOT_COUNT / 4 / RetainedSnapshots.MAX_RANGE_COUNT;
+    List<Supplier<CompletableFuture<ScanPage>>> nextPages = new ArrayList<>();
+    for (int i = 0; i < RetainedSnapshots.MAX_COUNT; i++) {
+      AsyncTransaction transaction = client.beginAsyncTransaction(TransactionOptions.READ_ONLY);
+      for (int slot = 0; slot < Key.SLOT_COUNT / 4; slot += rangeSlots) {
+        byte[] range = SlotCursor.ofRange(slot, slot + rangeSlots);
+        byte[] cursor =
+            clients.awaitResult(transaction.scanPage(Key.of("key:"), range, 1)).nextCursor();
+        nextPages.add(() -> transaction.scanPage(Key.of("key:"), cursor, 1));
+      }
+    }
+    restartServers();
+    cluster.waitUntilHealthy();
+    client = clients.createClient(cluster.getMap());
+
+    Scan newScan = new Scan("key:", false);
+
+    for (Supplier<CompletableFuture<ScanPage>> nextPage : nextPages) {
+      assertThat(clients.awaitResult(nextPage.get()).entries()).hasSize(1);
+    }
+    restartServers();
+    assertThat(newScan.readAllPages()).hasSizeGreaterThan(KEY_COUNT / 2);
   }
 
   @Test

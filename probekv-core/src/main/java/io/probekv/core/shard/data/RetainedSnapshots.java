@@ -26,6 +26,9 @@ public final class RetainedSnapshots {
   /** Each snapshot costs a store lookup for each of its keys that a checkpoint writes. */
   public static final int MAX_COUNT = 16;
 
+  /** Includes the snapshots whose scans may have ended. */
+  public static final int MAX_TOTAL_COUNT = 4 * MAX_COUNT;
+
   /** The slot ranges of one snapshot, each with its own entry. The last covers the whole shard. */
   public static final int MAX_RANGE_COUNT = 16;
 
@@ -129,7 +132,7 @@ public final class RetainedSnapshots {
 
   /** Keeps the values that are replaced from now on. */
   public void startSnapshot(RetainedSnapshot snapshot) {
-    if (entries.size() < MAX_COUNT * MAX_RANGE_COUNT) {
+    if (entries.size() < MAX_TOTAL_COUNT * MAX_RANGE_COUNT) {
       entries.add(new Entry(snapshot));
     }
   }

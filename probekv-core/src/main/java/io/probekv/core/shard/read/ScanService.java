@@ -51,9 +51,6 @@ public final class ScanService {
   /** By default a client resumes a scan for this long, which the shard cannot tell from its end. */
   private static final long RESUMPTION_TIMEOUT_MS = 30_000;
 
-  /** Includes the snapshots whose scans may have ended. */
-  private static final int MAX_TOTAL_COUNT = 4 * RetainedSnapshots.MAX_COUNT;
-
   /**
    * From {@code suspendedMs} on, a new snapshot may replace the leased one.
    *
@@ -266,11 +263,6 @@ public final class ScanService {
             || call.endSlot() < context.getEndSlot())) {
       loadKeysAndStart(extendToShard(call));
     } else {
-      if (leasesBySnapshot.size()
-          >= RetainedSnapshots.MAX_COUNT * RetainedSnapshots.MAX_RANGE_COUNT) {
-        dropInactiveSnapshot(
-            idsByLease.values().stream().filter(ids -> !ids.equals(ownIds)), Long.MAX_VALUE);
-      }
       logStart(callId, call);
     }
   }
@@ -346,7 +338,7 @@ public final class ScanService {
     if (snapshots.size() >= RetainedSnapshots.MAX_COUNT) {
       dropInactiveSnapshot(
           snapshots.stream(),
-          snapshots.size() >= MAX_TOTAL_COUNT
+          snapshots.size() >= RetainedSnapshots.MAX_TOTAL_COUNT
               ? Long.MAX_VALUE
               : context.loop.getMonotonicMs() - RESUMPTION_TIMEOUT_MS);
     }
