@@ -134,6 +134,16 @@ public final class RespPool implements AutoCloseable {
         return bootstrap.connect(
             addresses.get(Math.floorMod(nextAddressIndex.getAndIncrement(), addresses.size())));
       }
+
+      /** Netty discards closed channels recursively, and a thousand overflow the stack. */
+      @Override
+      protected @Nullable Channel pollChannel() {
+        Channel channel = super.pollChannel();
+        while (channel != null && !channel.isActive()) {
+          channel = super.pollChannel();
+        }
+        return channel;
+      }
     };
   }
 
