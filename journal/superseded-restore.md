@@ -10,3 +10,6 @@ Now only a successful run ends it; see [lease-of-resumed-restore.md](lease-of-re
 so that release must finish its own restore; the error and the changelog say so.
 
 Tests: `checks/bugs/backup/superseded-restore-writes.py`.
+
+A model tester also resumed a restore whose earlier run was still loading. The first comparison took that run's batches for an application's writes,
+and asked for a new cluster (`resume-blames-earlier-run.py`). A resumed run now stores its id before that comparison, so a refused one stops the earlier run too.

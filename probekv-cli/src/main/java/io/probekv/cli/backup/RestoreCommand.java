@@ -141,17 +141,17 @@ public final class RestoreCommand implements Callable<Integer> {
     try (RestoreWriteMonitor monitor = openMonitor(client, point, resumedMonitors, isStarted)) {
       RestoreMarker marker = monitor.getMarker();
       if (isStarted) {
+        // The comparison would take the batches of an earlier run for an application's writes.
+        writeMarker(client, marker, Objects::nonNull, List.of(marker.createRunWrite()));
         // The monitor has started, so it sees a delete that follows a range's comparison.
         RestoreAudit.checkCluster(
             client, point, /* isLoadComplete= */ false, threadCount, messages);
       }
       List<Write> startWrites =
           new ArrayList<>(
-              isStarted
-                  ? List.of(marker.createRunWrite())
-                  : marker.listStartWrites(System.currentTimeMillis()));
+              isStarted ? List.of() : marker.listStartWrites(System.currentTimeMillis()));
       startWrites.add(monitor.createCursorWrite());
-      writeMarker(client, marker, runId -> (runId != null) == isStarted, startWrites);
+      writeMarker(client, marker, runId -> runId == null && !isStarted, startWrites);
       monitor.startCursorWrites();
       // Each thread keeps its loader, so that its ranges' waits for the feed overlap.
       Map<Thread, BackupLoader> loadersByThread = new ConcurrentHashMap<>();
