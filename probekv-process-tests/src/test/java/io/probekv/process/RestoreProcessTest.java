@@ -446,9 +446,15 @@ final class RestoreProcessTest {
 
   private static void assertResumeRefusedAfter(Write write, Write undo) {
     client.write(List.of(write));
-    List<String> expected = describeEntries();
+    String runKey = findMarkerKey(":run").toString();
+    long earlierRunId = client.getLong(runKey);
+    List<String> expected = new ArrayList<>(describeEntries());
     assertThat(runRestore("--resume").assertExitCode(1).errors())
         .contains("since the restore started");
+    // It has stopped the earlier run before its comparison, and written nothing else.
+    long runId = client.getLong(runKey);
+    assertThat(runId).isNotEqualTo(earlierRunId);
+    expected.set(expected.indexOf(runKey + "=" + earlierRunId), runKey + "=" + runId);
     assertThat(describeEntries()).isEqualTo(expected);
     client.write(List.of(undo));
   }
