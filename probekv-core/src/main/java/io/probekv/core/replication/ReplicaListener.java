@@ -68,6 +68,11 @@ public interface ReplicaListener {
   /** Fetches the map of {@code serverId}, and merges it into this server's. */
   default void mergeMapOf(int serverId) {}
 
+  /** Returns whether this process has merged a map of {@code serverId}. This call comes at once. */
+  default boolean hasMergedMapOf(int serverId) {
+    return true;
+  }
+
   /** The local replica was replaced by a tombstone. */
   default void onReplicaRemoved(int groupId) {}
 

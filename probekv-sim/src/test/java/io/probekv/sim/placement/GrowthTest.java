@@ -121,6 +121,45 @@ class GrowthTest {
     assertThat(grownMaps).containsExactly(grownMap);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void imageFromDuringTheGrowthWaitsForTheVotersThatAnotherServerKnows(boolean hasCurrentMap) {
+    SimCluster cluster = SimCluster.startCluster(1, new SimCluster.Settings(1, 1));
+    Simulator simulator = cluster.getSimulator();
+    SimServer first = cluster.getServer(1);
+    SimServer second = joinServer(cluster, "d");
+    second.kill();
+    simulator.runForMs(1000);
+    SimDisk.Image image = first.getDisk().copyImage();
+    ClusterMap oldMap = first.getMap();
+    List<SimServer> voters = List.of(joinServer(cluster, "b"), joinServer(cluster, "c"));
+    simulator.runUntil(
+        "the voters 1, 3 and 4",
+        120_000,
+        () ->
+            cluster.getMap().listGroups().stream()
+                .allMatch(group -> group.replicas().containsAll(List.of(1, 3, 4))));
+    simulator.runForMs(3000);
+    second.setStartMap(hasCurrentMap ? first.getMap() : oldMap);
+    first.cutPower();
+    voters.forEach(SimServer::kill);
+    simulator.runForMs(1000);
+    first.getDisk().restoreImage(image);
+    first.setStartMap(oldMap);
+    List.of(0, 1).forEach(cluster.getRaftInvariants()::forgetCommits);
+    second.start();
+    first.start();
+    boolean hasLeader = simulator.tryRunUntil(10_000, () -> cluster.findLeaderStatus(1) != null);
+
+    assertThat(hasLeader)
+        .as("expected failure: the image serves if no running server knows of the later voters")
+        .isEqualTo(!hasCurrentMap);
+    if (hasCurrentMap) {
+      voters.forEach(SimServer::start);
+      cluster.waitUntilHealthy();
+    }
+  }
+
   /** The sync counter survives, and has a later sequence than the image. */
   private static SimServer restartOnProvablyOldDisk(SimCluster cluster) {
     SimServer server = cluster.getServer(1);

@@ -56,6 +56,7 @@ public final class Placement implements ReplicaListener {
   private @Nullable ReplicaHost replicas;
   private @Nullable ReplicaAgent agent;
   private final Set<String> unconfirmedSeeds = new TreeSet<>();
+  private final Set<Integer> mergedMapSenderIds = new TreeSet<>();
   private long unknownServerDeadlineMs = Long.MIN_VALUE;
   private Consumer<ClusterMap> divergenceHandler = grownMap -> {};
   private boolean hasGrowthRecord;
@@ -136,6 +137,9 @@ public final class Placement implements ReplicaListener {
       handleMapAfterRunningAlone(from, reply);
     } else if (!(message instanceof PlacementMessage.Directive directive)) {
       getServer().handleMessage(from, message);
+      if (message instanceof PlacementMessage.FullMap && !hasMergedMapOf(from)) {
+        runAfterMapUpdate(sibling -> sibling.mergedMapSenderIds.add(from));
+      }
     } else if (agent != null) {
       agent.handleDirective(directive);
     }
@@ -219,14 +223,17 @@ public final class Placement implements ReplicaListener {
         && loop.getMonotonicMs() < unknownServerDeadlineMs;
   }
 
-  /**
-   * Merges the map of {@code seed}, on loop 0. Each loop gets the result before it stops waiting.
-   */
+  /** Merges the map of {@code seed}, on loop 0. */
   public void confirmSeed(String seed, ClusterMap seedMap) {
     handleMessage(loop.getServerId(), new PlacementMessage.FullMap(seedMap));
+    runAfterMapUpdate(sibling -> sibling.unconfirmedSeeds.remove(seed));
+  }
+
+  /** Runs {@code action} on each loop, after that loop has received the current map of loop 0. */
+  private void runAfterMapUpdate(Consumer<Placement> action) {
     for (int i = 0; i < loop.getLoopCount(); i++) {
       Placement sibling = placementsByLoop.apply(i);
-      loop.runOnLoop(i, () -> sibling.unconfirmedSeeds.remove(seed));
+      loop.runOnLoop(i, () -> action.accept(sibling));
     }
   }
 
@@ -305,6 +312,11 @@ public final class Placement implements ReplicaListener {
   @Override
   public void mergeMapOf(int serverId) {
     loop.send(serverId, new PlacementMessage.FetchMap(0));
+  }
+
+  @Override
+  public boolean hasMergedMapOf(int serverId) {
+    return mergedMapSenderIds.contains(serverId);
   }
 
   @Override

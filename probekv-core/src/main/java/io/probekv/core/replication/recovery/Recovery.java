@@ -264,6 +264,9 @@ public final class Recovery {
     // This disk may have forgotten a vote of its own in that term.
     hardStateStore.raiseLearnerVoteTerm(reply.learnerVoteTerm());
     poll.recordReply(from, reply);
+    if (poll.needsMapOf(from)) {
+      context.notifyListener(listener -> listener.mergeMapOf(from));
+    }
     if (reply.forkPoint() != null) {
       recoveryStatus.setForkPoint(reply.forkPoint());
     }

@@ -203,6 +203,18 @@ final class RecoveryPoll {
     return getCommittedMembership().voters().equals(List.of(context.serverId));
   }
 
+  /**
+   * Returns whether the reply of {@code serverId} cannot count yet. A server without a replica may
+   * know of a sole voter's successors only from its map.
+   */
+  boolean needsMapOf(int serverId) {
+    return isSoleVoter() && !context.listener.hasMergedMapOf(serverId);
+  }
+
+  private boolean hasAnswered(int serverId) {
+    return replies.containsKey(serverId) && !needsMapOf(serverId);
+  }
+
   /** Returns whether every server that may know of a later commit has answered. */
   boolean isComplete() {
     List<Integer> unresponsiveIds = listUnresponsiveMembers();
@@ -258,7 +270,7 @@ final class RecoveryPoll {
 
   List<Integer> listUnresponsiveMembers() {
     return getRequiredMembers().keySet().stream()
-        .filter(serverId -> serverId != context.serverId && !replies.containsKey(serverId))
+        .filter(serverId -> serverId != context.serverId && !hasAnswered(serverId))
         .toList();
   }
 
@@ -269,7 +281,7 @@ final class RecoveryPoll {
     memberIds.remove(context.serverId);
     memberIds.removeIf(
         serverId ->
-            replies.containsKey(serverId)
+            hasAnswered(serverId)
                 && replyTimesMs.getOrDefault(serverId, Long.MIN_VALUE)
                     >= context.getNowMs() - MAX_REPLY_AGE_MS);
     return List.copyOf(memberIds);
