@@ -67,6 +67,20 @@ So the cluster keeps everything that it acknowledged, and the diverged writes st
 
 **Test.** `recovery/growth-record-blocks-accept-loss` follows the messages.
 
+## An image from during the growth
+
+**Found by** a model tester. The image's map had servers 1 and 2, but 1 was still the only voter. The later voters 3 and 4 were down. Server 1 served old values, and its forked log deleted an intact replica.
+
+**Cause.** Server 2 had no replica, and its empty reply completed the poll, although its map listed the later voters. Every other protection applied only to a map of one server.
+
+**Fix.** A sole voter counts a server's reply only once it has merged that server's map. That map can be old too, so the growth record also holds the map version of the latest join,
+and a sole voter waits for a map of that version.
+
+**Rejected.** Recording the highest server id fails, because a removed server leaves the map.
+
+**Tests.** `GrowthTest.imageFromDuringTheGrowthWaitsForTheLaterVoters`, `BootstrapperTest.versionOfTheLatestJoinOutlivesAnImageFromDuringTheGrowth` and `recovery/old-disk-from-during-growth`.
+The first has an expected failure: without the record, and with only servers whose maps are as old, the argument below applies. That divergence is not detected, so the forked log can replace the others.
+
 ## What remains
 
 Take two runs. In one, a lone server stops, and starts again after a reboot or on another machine. In the other, it is imaged at that stop, the cluster grows, and the image starts on a machine

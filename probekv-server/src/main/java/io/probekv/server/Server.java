@@ -245,6 +245,7 @@ public final class Server {
             if (bootstrapper.isDirectoryFromBeforeGrowth()) {
               node.markClusterGrown();
             }
+            node.expectMapVersion(bootstrapper.getJoinVersion());
             node.setDivergenceHandler(map -> haltDivergedServer(openedStorage, map));
             node.start();
             if (!assignment.isBootstrapping()) {

@@ -179,6 +179,11 @@ public final class Node {
     placement.markClusterGrown();
   }
 
+  /** See {@link Placement#expectMapVersion}. */
+  public void expectMapVersion(long version) {
+    placement.expectMapVersion(version);
+  }
+
   /** See {@link Placement#setDivergenceHandler}. */
   public void setDivergenceHandler(Consumer<ClusterMap> handler) {
     placement.setDivergenceHandler(handler);

@@ -55,6 +55,11 @@ public interface ReplicaListener {
     return false;
   }
 
+  /** Returns whether a server has provably joined after this server's map. */
+  default boolean isMapFromBeforeJoin() {
+    return false;
+  }
+
   /** Returns the seeds whose maps may list further servers. This call comes at once. */
   default List<String> listUnconfirmedSeeds() {
     return List.of();

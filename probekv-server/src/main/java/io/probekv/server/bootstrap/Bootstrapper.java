@@ -68,6 +68,7 @@ public final class Bootstrapper implements AutoCloseable {
           new DefaultThreadFactory("probekv-bootstrap", true));
   private final boolean hasSavedMembership;
   private final boolean isDirectoryFromBeforeGrowth;
+  private final long joinVersion;
   private final CopyMarker copyMarker;
   private final GrowthRecord growthRecord;
 
@@ -97,7 +98,8 @@ public final class Bootstrapper implements AutoCloseable {
         saved != null
             && saved.map().servers().size() == 1
             && growthRecord.hasGrown(saved.map().clusterId());
-    if (saved != null && isDirectoryFromBeforeGrowth) {
+    joinVersion = saved == null ? 0 : growthRecord.readJoinVersion(saved.map().clusterId());
+    if (saved != null && (isDirectoryFromBeforeGrowth || saved.map().version() < joinVersion)) {
       LOG.warn(
           "The data directory is from before the cluster grew, according to the growth record {}",
           Printable.escapeText(growthRecord.resolveFile(saved.map().clusterId()).toString()));
@@ -132,6 +134,11 @@ public final class Bootstrapper implements AutoCloseable {
   /** Returns whether the {@link GrowthRecord} proves that the directory is such a copy. */
   public boolean isDirectoryFromBeforeGrowth() {
     return isDirectoryFromBeforeGrowth;
+  }
+
+  /** Returns {@link GrowthRecord#readJoinVersion} as of the start. */
+  public long getJoinVersion() {
+    return joinVersion;
   }
 
   public boolean hasSavedMembership() {
@@ -341,7 +348,8 @@ public final class Bootstrapper implements AutoCloseable {
         firstMap.servers().size() == 1 && firstMap.findServer(file.server().id()) != null;
     boolean hasGrown = file.map().servers().size() > 1;
     if (isSoleFounder && (hasGrown || copyMarker.isValid())) {
-      growthRecord.saveState(firstMap.clusterId(), hasGrown);
+      boolean hasJoiner = hasGrown && file.map().hasServerOutside(getLatestFile().map());
+      growthRecord.saveState(firstMap.clusterId(), hasGrown, hasJoiner ? file.map().version() : 0);
     }
   }
 

@@ -199,6 +199,24 @@ class BootstrapperTest {
   }
 
   @Test
+  void versionOfTheLatestJoinOutlivesAnImageFromDuringTheGrowth() throws IOException {
+    ClusterMap map = addServer(initializeCluster().plan().map());
+    restartAndSave(map);
+    MembershipFile oldFile = MembershipFile.readFrom(directory);
+    ServerInfo third = new ServerInfo(3, "c", "127.0.0.1:7402");
+    ClusterMap grownMap =
+        map.applyDeltas(List.of(new MapDelta(4, List.of(third), List.of(), List.of())));
+    restartAndSave(grownMap);
+    restartAndSave(grownMap.withVersion(5));
+    oldFile.writeTo(directory, true);
+    restartAndSave(map);
+
+    try (Bootstrapper bootstrapper = createBootstrapper("a")) {
+      assertThat(bootstrapper.getJoinVersion()).isEqualTo(4);
+    }
+  }
+
+  @Test
   void clusterGrowsWithoutAWritableStateDirectory() throws IOException {
     stateDirectory = Files.createFile(stateDirectory.resolve("file"));
     ClusterMap map = addServer(initializeCluster().plan().map());

@@ -8,6 +8,7 @@ import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.peer.PlacementMessage;
+import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.cluster.SimCluster;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster grows from fewer than three servers. */
@@ -122,8 +124,9 @@ class GrowthTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void imageFromDuringTheGrowthWaitsForTheVotersThatAnotherServerKnows(boolean hasCurrentMap) {
+  @CsvSource({"true, false", "false, true", "false, false"})
+  void imageFromDuringTheGrowthWaitsForTheLaterVoters(
+      boolean hasCurrentMap, boolean hasGrowthRecord) {
     SimCluster cluster = SimCluster.startCluster(1, new SimCluster.Settings(1, 1));
     Simulator simulator = cluster.getSimulator();
     SimServer first = cluster.getServer(1);
@@ -133,6 +136,7 @@ class GrowthTest {
     SimDisk.Image image = first.getDisk().copyImage();
     ClusterMap oldMap = first.getMap();
     List<SimServer> voters = List.of(joinServer(cluster, "b"), joinServer(cluster, "c"));
+    long joinVersion = cluster.getMap().version();
     simulator.runUntil(
         "the voters 1, 3 and 4",
         120_000,
@@ -149,15 +153,64 @@ class GrowthTest {
     List.of(0, 1).forEach(cluster.getRaftInvariants()::forgetCommits);
     second.start();
     first.start();
+    first.getNodes().forEach(node -> node.expectMapVersion(hasGrowthRecord ? joinVersion : 0));
     boolean hasLeader = simulator.tryRunUntil(10_000, () -> cluster.findLeaderStatus(1) != null);
 
     assertThat(hasLeader)
-        .as("expected failure: the image serves if no running server knows of the later voters")
-        .isEqualTo(!hasCurrentMap);
-    if (hasCurrentMap) {
+        .as(
+            "expected failure: the image serves if nothing that it can reach shows the later voters")
+        .isEqualTo(!hasCurrentMap && !hasGrowthRecord);
+    if (!hasLeader) {
       voters.forEach(SimServer::start);
       cluster.waitUntilHealthy();
     }
+  }
+
+  @Test
+  void groupGrowsAfterItsSecondVoterCrashedDuringThePromotion() {
+    SimCluster cluster = SimCluster.startCluster(1, new SimCluster.Settings(1, 1));
+    SimServer first = cluster.getServer(1);
+    // The placement group keeps its only voter, and its move occupies server 2.
+    Runnable allowPlacementMove =
+        cluster
+            .getNetwork()
+            .addFilter(
+                sent ->
+                    !(sent.message() instanceof PlacementMessage.Reconfigure change
+                        && change.groupId() == 0));
+    List<Envelope> removals =
+        cluster
+            .getNetwork()
+            .recordMessages(
+                sent ->
+                    sent.message() instanceof PlacementMessage.Reconfigure change
+                        && change.groupId() == 1
+                        && change.targetReplicas().equals(List.of(1)));
+    Runnable allowLearnerReplies =
+        cluster
+            .getNetwork()
+            .addFilter(
+                sent ->
+                    sent.from() != 3
+                        || !(sent.message() instanceof RaftMessage.AppendAccepted)
+                        || !first.findStatus(1).membership().isVoter(3));
+    joinServer(cluster, "b");
+    cluster.getSimulator().runForMs(5000);
+    SimServer second = joinServer(cluster, "c");
+    cluster
+        .getSimulator()
+        .runUntil("the promotion", 60_000, () -> first.findStatus(1).membership().isVoter(3));
+    second.kill();
+    cluster.getSimulator().runUntil("a move to one voter", 60_000, () -> !removals.isEmpty());
+    allowLearnerReplies.run();
+    allowPlacementMove.run();
+    second.start();
+
+    assertThat(
+            cluster
+                .getSimulator()
+                .tryRunUntil(60_000, () -> cluster.getMap().shards().get(0).replicas().size() == 3))
+        .isTrue();
   }
 
   /** The sync counter survives, and has a later sequence than the image. */

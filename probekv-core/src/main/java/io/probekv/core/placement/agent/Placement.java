@@ -60,6 +60,7 @@ public final class Placement implements ReplicaListener {
   private long unknownServerDeadlineMs = Long.MIN_VALUE;
   private Consumer<ClusterMap> divergenceHandler = grownMap -> {};
   private boolean hasGrowthRecord;
+  private long expectedMapVersion;
   private boolean isScanScheduled;
 
   /**
@@ -210,6 +211,16 @@ public final class Placement implements ReplicaListener {
   /** Makes the map's only server offer no loss for acceptance, because it has other members. */
   public void markClusterGrown() {
     hasGrowthRecord = true;
+  }
+
+  /** Makes a recovering sole voter wait for a map of {@code version}, which has further servers. */
+  public void expectMapVersion(long version) {
+    expectedMapVersion = version;
+  }
+
+  @Override
+  public boolean isMapFromBeforeJoin() {
+    return router.getClusterMap().version() < expectedMapVersion;
   }
 
   @Override

@@ -403,13 +403,17 @@ public final class Recovery {
   private boolean isAwaitingAcceptance() {
     if (!poll.listUnconfirmedMembers().isEmpty()
         || !poll.listUnresponsiveSeeds().isEmpty()
-        || context.listener.isMapFromBeforeGrowth()
+        || isMapFromBeforeGrowth()
         || !hasFoundAllCopies()) {
       return false;
     }
     return totalLoss.isDetected()
         ? !totalLoss.isAccepted()
         : target == null && acceptedPosition == null && !poll.listLostQuorum().isEmpty();
+  }
+
+  private boolean isMapFromBeforeGrowth() {
+    return context.listener.isMapFromBeforeGrowth() || poll.isAwaitingJoiners();
   }
 
   private ListedCopy findBestCopy() {
@@ -547,8 +551,8 @@ public final class Recovery {
       return "recovering: the disk may be from before the cluster grew; a copied directory waits"
           + " for another server or for 'probekv trust-disk'";
     }
-    if (target == null && context.listener.isMapFromBeforeGrowth()) {
-      return "recovering: the disk is from before the cluster grew, and no other server has"
+    if (target == null && isMapFromBeforeGrowth()) {
+      return "recovering: the disk is from before the cluster grew, and no later server has"
           + " answered; if all their disks are lost, delete the growth record that this server's"
           + " log names, restart it and run 'probekv accept-loss'";
     }

@@ -220,7 +220,13 @@ final class RecoveryPoll {
     List<Integer> unresponsiveIds = listUnresponsiveMembers();
     return (unresponsiveIds.isEmpty() || areDispensableLearners(unresponsiveIds))
         && listUnresponsiveSeeds().isEmpty()
-        && !isAwaitingUnknownServers();
+        && !isAwaitingUnknownServers()
+        && !isAwaitingJoiners();
+  }
+
+  /** Returns whether servers that the map lacks may have replaced this sole voter. */
+  boolean isAwaitingJoiners() {
+    return isSoleVoter() && context.listener.isMapFromBeforeJoin();
   }
 
   /** A disk that is not intact waits for {@code accept-loss} instead. */
