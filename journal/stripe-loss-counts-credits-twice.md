@@ -33,6 +33,9 @@ Both treat a transaction as one step. Credits of one pair are interchangeable: a
 | A sum per stripe, without epochs | In the model, a credit, its funding, the loss of both on the stripe, and another credit leave 1 instead of 2. |
 | Correct the one sum at the next funding or read (not built) | The lost move can be that correction. |
 
+**A regression.** The first version let `DEL` and `EXISTS` [truncate](truncated-reads.md) the longer values, which stopped the coordinator. Every simulated test
+passed; a model tester's script on real servers showed it. Striped values are now always read whole (`TruncatedCounterTest`).
+
 **Costs.** A home value and its every version grow by 12 bytes per stripe, and 12 more per stripe and loss. Funding fails while one of its stripes has only
 credits of an earlier epoch; an uncovered debit still takes them. A cluster of 486420a9 at version 2 must stop all servers to upgrade.
 

@@ -92,7 +92,10 @@ public final class Limits {
     return quantity + " " + actual + " exceeds the limit of " + limit;
   }
 
-  /** What a truncated read returns of a value. Any counter fits, striped or not. */
+  /**
+   * What a truncated read returns of a value. Any plain counter fits, and a striped one is never
+   * truncated.
+   */
   public static final int TRUNCATED_VALUE_BYTES = 32;
 
   /** What one truncated read may load from a shard's disk. */

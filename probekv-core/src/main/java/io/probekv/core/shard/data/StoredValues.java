@@ -55,6 +55,14 @@ public final class StoredValues {
     return kind.isStriped() ? ValueKind.STRIPED : kind;
   }
 
+  /**
+   * Returns how many of the user's bytes a read of {@code prefixBytes} needs from the stored value
+   * that starts at {@code offset}. A striped value has no meaning unless it is whole.
+   */
+  public static int computeReadLimit(byte[] bytes, int offset, int prefixBytes) {
+    return KINDS[(bytes[offset] & 0xFF) >> 1].isStriped() ? Integer.MAX_VALUE : prefixBytes;
+  }
+
   /** Returns whether the stored value that starts with {@code prefix} is a stripe with sums. */
   public static boolean isBinaryStripe(byte[] prefix) {
     return getKind(prefix) == ValueKind.STRIPED && getStripeCount(prefix) == 0;

@@ -173,11 +173,16 @@ record Version(byte[] segment, long position) {
 
   /** Like {@link #copyValue()}, but may omit the user's bytes after {@code prefixBytes}. */
   byte @Nullable [] copyValue(int prefixBytes) {
-    int length =
-        (int) Math.min(getInt(VALUE_LENGTH), (long) StoredValues.MAX_HEADER_BYTES + prefixBytes);
-    return length == 0
-        ? null
-        : Arrays.copyOfRange(segment, getValueOffset(), getValueOffset() + length);
+    if (getInt(VALUE_LENGTH) == 0) {
+      return null;
+    }
+    int offset = getValueOffset();
+    long limit =
+        prefixBytes == Integer.MAX_VALUE
+            ? prefixBytes
+            : StoredValues.computeReadLimit(segment, offset, prefixBytes);
+    int length = (int) Math.min(getInt(VALUE_LENGTH), StoredValues.MAX_HEADER_BYTES + limit);
+    return Arrays.copyOfRange(segment, offset, offset + length);
   }
 
   long getExpiry() {

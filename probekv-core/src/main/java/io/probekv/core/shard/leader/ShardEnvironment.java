@@ -131,8 +131,11 @@ public final class ShardEnvironment {
     long totalBytes = 0;
     int prefixBytes = call.truncatesValues() ? Limits.TRUNCATED_VALUE_BYTES : Integer.MAX_VALUE;
     for (Key key : keys) {
-      byte[] value = StoredValues.decodeValue(reader.readKey(key, prefixBytes));
-      if (value != null && value.length > prefixBytes) {
+      byte[] stored = reader.readKey(key, prefixBytes);
+      byte[] value = StoredValues.decodeValue(stored);
+      if (stored != null
+          && value != null
+          && value.length > StoredValues.computeReadLimit(stored, 0, prefixBytes)) {
         value = Arrays.copyOf(value, prefixBytes);
       }
       int valueBytes = value == null ? 0 : value.length;
