@@ -18,7 +18,15 @@ A first page still failed if a shard refused its pin, or lost it, because its le
 been read by then, so the scan now chooses again, up to 8 times. It does not after 3 s, when the refusal may itself be a shard's timeout.
 
 A scan that is not its transaction's first read cannot choose again, and still fails. A follower has no earlier value of a key that it overwrote without
-having it cached. It would need a disk read before each such write, and the history would have to survive its restart. That was not built.
+having it cached. The scan gets the retryable `UNAVAILABLE` before its first page, under the manual's limit "all still in one leader's cache".
+
+| Attempt | Result |
+|---|---|
+| Followers load every key that they write, as they do counters ([patch](followers-load-replaced-values.patch)) | The scan of `OpenSnapshotBugsTest` succeeds. But a slow follower falls further behind, which fails `SlowServerTest.machineTenTimesSlowerLosesEveryLeadershipAndRegainsNone`: it needs 5 to 10 s after the load to agree, instead of under 5 s. `RetentionRetryTest` loses its premise. A new leader that has restarted since the first read still has no history. Rejected. |
+| The same, only while the follower is current | Not built. It adds a third condition to the limit, and keeps the reads and the cache space on every write. |
+| Each replica keeps a store view that is 5 s old, and reads a missing earlier value from it | Not built. It costs no read until a scan needs one, but adds a second source of history to every snapshot read, where a mistake is a wrong value instead of an error. |
+
+A complete fix is possible: log each write's replaced value, or retain a snapshot at every read-only transaction's first read. Either puts the cost on transactions that never scan.
 
 ## Tests
 
