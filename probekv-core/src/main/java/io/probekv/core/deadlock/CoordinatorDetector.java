@@ -98,7 +98,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
    */
   public void onWaitEnded(TrackedTransaction txn, int waitId, boolean blocksOthers) {
     txn.removePendingWait(waitId);
-    if (txn.firstPendingWait == null) {
+    if (!txn.isWaiting()) {
       validator.cancelValidations(txn.getTxnId());
     }
     if (blocksOthers) {
@@ -111,7 +111,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
    */
   public void onTransactionEnded(TrackedTransaction txn) {
     txn.isDetectionEnded = true;
-    txn.firstPendingWait = null;
+    txn.clearPendingWaits();
     validator.cancelValidations(txn.getTxnId());
   }
 
@@ -148,7 +148,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
 
   private void handleTransactionMessage(
       TrackedTransaction txn, DetectorMessage.ToCoordinator message) {
-    boolean isWaiting = txn.firstPendingWait != null;
+    boolean isWaiting = txn.isWaiting();
     if (message instanceof DetectorMessage.BlockingNotice notice) {
       handleNotice(txn, notice.isHandover());
     } else if (message instanceof DetectorMessage.HolderProbe probe) {
@@ -191,7 +191,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   }
 
   private void startProbe(TrackedTransaction txn, long priority) {
-    if (txn.firstPendingWait != null) {
+    if (txn.isWaiting()) {
       forwardProbe(txn, createProbe(priority), List.of());
     }
   }

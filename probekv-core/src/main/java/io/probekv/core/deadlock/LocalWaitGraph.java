@@ -133,9 +133,7 @@ final class LocalWaitGraph {
   /** Returns the queued requests of one wait. */
   List<Waiter> listWaiters(TxnId txnId, int waitId) {
     LockOwner owner = table.findWaitingOwner(txnId);
-    List<Waiter> waiters = owner == null ? new ArrayList<>() : owner.listWaiters();
-    waiters.removeIf(waiter -> waiter.getWaitId() != waitId);
-    return waiters;
+    return owner == null ? new ArrayList<>() : owner.listWaiters(waitId);
   }
 
   /** Returns the queued requests and the intents of one wait. */
@@ -159,9 +157,16 @@ final class LocalWaitGraph {
         .orElse(null);
   }
 
-  /** Returns the queued waiters of the wait of {@code edge} whose locks its blocker holds. */
+  /**
+   * Returns the queued waiters that {@code edge} stands for, and whose locks its blocker holds; see
+   * {@link RedundantLocks}.
+   */
   List<Waiter> listParallelWaiters(WaitEdge edge) {
-    List<Waiter> waiters = listWaiters(edge.waiter(), edge.waitId());
+    LockOwner owner = table.findWaitingOwner(edge.waiter());
+    List<Waiter> waiters =
+        owner != null && RedundantLocks.mergesWaits(owner)
+            ? owner.listWaiters()
+            : listWaiters(edge.waiter(), edge.waitId());
     waiters.removeIf(waiter -> findHold(waiter.getLock(), edge.blocker()) == null);
     return waiters;
   }

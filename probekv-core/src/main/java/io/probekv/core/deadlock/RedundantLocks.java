@@ -20,6 +20,8 @@ import java.util.Set;
  * <p>Each pair is represented by its earliest lock, which does not change while the pair lasts.
  */
 final class RedundantLocks {
+  private static final int MAX_SEPARATE_WAIT_COUNT = 8;
+
   private record Wait(LockOwner owner, int waitId, boolean isHard) {}
 
   /** The holders that each wait is known to wait for, as sparse bitmaps of their indexes. */
@@ -41,9 +43,10 @@ final class RedundantLocks {
 
     /** Returns whether one of {@code holders} is new to the wait of {@code waiter}. */
     boolean addPairs(Waiter waiter, Int2LongMap holders) {
+      int waitId = mergesWaits(waiter.getOwner()) ? 0 : waiter.getWaitId();
       Int2LongOpenHashMap known =
           holdersByWait.computeIfAbsent(
-              new Wait(waiter.getOwner(), waiter.getWaitId(), waiter.conflictsWithHolders()),
+              new Wait(waiter.getOwner(), waitId, waiter.conflictsWithHolders()),
               unused -> new Int2LongOpenHashMap(1));
       boolean isNew = false;
       for (Int2LongMap.Entry word : holders.int2LongEntrySet()) {
@@ -72,6 +75,11 @@ final class RedundantLocks {
     return awaitedLocks.stream()
         .filter(lock -> lock.getWaitersAndIntents().stream().anyMatch(this::isRequired))
         .toList();
+  }
+
+  /** Returns whether the many parallel calls of {@code owner} count as one wait. */
+  static boolean mergesWaits(LockOwner owner) {
+    return owner.hasMoreWaits(MAX_SEPARATE_WAIT_COUNT);
   }
 
   /** Returns the last selection's waiter for each pair that may be on a cycle. */

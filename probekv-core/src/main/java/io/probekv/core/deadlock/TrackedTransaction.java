@@ -1,5 +1,8 @@
 package io.probekv.core.deadlock;
 
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.InheritedAge;
 import io.probekv.protocol.peer.Shortcut.LockId;
@@ -17,18 +20,16 @@ public class TrackedTransaction {
     /** Whether an owner check of its shard has listed it in a lock queue. */
     boolean isReportedQueued;
 
-    @Nullable PendingWait next;
 
-    PendingWait(int waitId, @Nullable PendingWait next) {
+    PendingWait(int waitId) {
       this.waitId = waitId;
-      this.next = next;
     }
   }
 
   private final TxnId txnId;
   private final long age;
   private final String label;
-  @Nullable PendingWait firstPendingWait;
+  private final Map<Integer, PendingWait> pendingWaits = new LinkedHashMap<>();
   boolean isBlocker;
   boolean hasSentPrepares;
   boolean isDetectionEnded;
@@ -102,51 +103,34 @@ public class TrackedTransaction {
   }
 
   final boolean hasMorePendingWaits(int count) {
-    PendingWait wait = firstPendingWait;
-    for (int i = 0; i < count && wait != null; i++) {
-      wait = wait.next;
-    }
-    return wait != null;
+    return pendingWaits.size() > count;
   }
 
+  final boolean isWaiting() {
+    return !pendingWaits.isEmpty();
+  }
+
+  /** Returns a copy, newest first. */
   final List<PendingWait> listPendingWaits() {
-    List<PendingWait> waits = new ArrayList<>(4);
-    for (PendingWait wait = firstPendingWait; wait != null; wait = wait.next) {
-      waits.add(wait);
-    }
+    List<PendingWait> waits = new ArrayList<>(pendingWaits.values());
+    Collections.reverse(waits);
     return waits;
   }
 
   final @Nullable PendingWait findPendingWait(int waitId) {
-    PendingWait wait = firstPendingWait;
-    while (wait != null && wait.waitId != waitId) {
-      wait = wait.next;
-    }
-    return wait;
+    return pendingWaits.get(waitId);
   }
 
   /** Records a request, which may be a resent one. */
   final void addPendingWait(int waitId, int shardId) {
-    PendingWait wait = findPendingWait(waitId);
-    if (wait == null) {
-      wait = new PendingWait(waitId, firstPendingWait);
-      firstPendingWait = wait;
-    }
-    wait.shardId = shardId;
+    pendingWaits.computeIfAbsent(waitId, PendingWait::new).shardId = shardId;
   }
 
   final void removePendingWait(int waitId) {
-    PendingWait previous = null;
-    for (PendingWait wait = firstPendingWait; wait != null; wait = wait.next) {
-      if (wait.waitId == waitId) {
-        if (previous == null) {
-          firstPendingWait = wait.next;
-        } else {
-          previous.next = wait.next;
-        }
-        return;
-      }
-      previous = wait;
-    }
+    pendingWaits.remove(waitId);
+  }
+
+  final void clearPendingWaits() {
+    pendingWaits.clear();
   }
 }

@@ -1,5 +1,7 @@
 package io.probekv.core.lock;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -25,10 +27,15 @@ public final class Lock {
 
   private static final int MAX_FEW_HOLDERS = 8;
 
+  /** A longer search for an owner's hold or waiter builds an index. */
+  private static final int MAX_SEARCH_LENGTH = 16;
+
+
   final Key key;
   // Holds are linked in grant order.
   @Nullable Hold firstHold;
   private @Nullable Hold lastHold;
+  private @Nullable Map<LockOwner, Hold> holdsByOwner;
   private int holdCount;
   private int sharedCount;
   private int addCount;
@@ -176,7 +183,10 @@ public final class Lock {
   public @Nullable Hold findHold(LockOwner owner) {
     Hold ofLock = firstHold;
     Hold ofOwner = owner.firstHold;
-    while (ofLock != null && ofOwner != null) {
+    for (int length = 0; ofLock != null && ofOwner != null; length++) {
+      if (holdsByOwner != null || length == MAX_SEARCH_LENGTH) {
+        return getHoldsByOwner().get(owner);
+      }
       if (ofLock.owner == owner) {
         return ofLock;
       }
@@ -189,10 +199,22 @@ public final class Lock {
     return null;
   }
 
+  private Map<LockOwner, Hold> getHoldsByOwner() {
+    if (holdsByOwner == null) {
+      holdsByOwner = new HashMap<>();
+      for (Hold hold = firstHold; hold != null; hold = hold.next) {
+        holdsByOwner.put(hold.owner, hold);
+      }
+    }
+    return holdsByOwner;
+  }
+
   /** Returns any waiter of {@code owner}, at the same cost as {@link #findHold}. */
   @Nullable Waiter findWaiter(LockOwner owner) {
     Waiter ofOwner = owner.firstWaiter;
-    if (ofOwner == null) {
+    if (ofOwner == null
+        || (Math.min(owner.getWaiterCount(), getWaiterCount()) > MAX_SEARCH_LENGTH
+            && !requireQueue().containsOwner(owner))) {
       return null;
     }
     for (Waiter queued : getWaiters()) {
@@ -221,6 +243,9 @@ public final class Lock {
       lastHold.next = hold;
     }
     lastHold = hold;
+    if (holdsByOwner != null) {
+      holdsByOwner.put(owner, hold);
+    }
     holdCount++;
     holderHash += hashOwner(owner);
     if (mode == LockMode.SHARED) {
@@ -249,6 +274,9 @@ public final class Lock {
       lastHold = hold.previous;
     } else {
       hold.next.previous = hold.previous;
+    }
+    if (holdsByOwner != null) {
+      holdsByOwner.remove(hold.owner);
     }
     holdCount--;
     holderHash -= hashOwner(hold.owner);

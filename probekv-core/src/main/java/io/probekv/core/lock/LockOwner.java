@@ -1,5 +1,6 @@
 package io.probekv.core.lock;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import java.util.ArrayList;
@@ -34,6 +35,12 @@ public class LockOwner {
   boolean isFirstRequest;
   @Nullable Hold firstHold;
   @Nullable Waiter firstWaiter;
+
+  /**
+   * The first waiter of each wait, whose others follow it in the list. It is null until two waits
+   * have waiters at once.
+   */
+  private @Nullable Int2ObjectOpenHashMap<Waiter> firstWaitersByWaitId;
 
   public LockOwner(TxnId txnId, long age, String label) {
     this.txnId = txnId;
@@ -124,6 +131,22 @@ public class LockOwner {
     return waiters;
   }
 
+  /** Returns a copy of the queued requests of one wait, newest first. */
+  public final List<Waiter> listWaiters(int waitId) {
+    List<Waiter> waiters = new ArrayList<>(2);
+    for (Waiter waiter = firstWaitersByWaitId == null ? firstWaiter : firstWaitersByWaitId.get(waitId);
+        waiter != null && waiter.waitId == waitId;
+        waiter = waiter.nextOfOwner) {
+      waiters.add(waiter);
+    }
+    return waiters;
+  }
+
+  /** Returns whether it has waiters of over {@code count} waits, which is at least 1. */
+  public final boolean hasMoreWaits(int count) {
+    return firstWaitersByWaitId != null && firstWaitersByWaitId.size() > count;
+  }
+
   final @Nullable Hold unlinkHold(Key key) {
     Hold previous = null;
     for (Hold hold = firstHold; hold != null; hold = hold.nextOfOwner) {
@@ -142,15 +165,34 @@ public class LockOwner {
 
   final void linkWaiter(Waiter waiter) {
     waiterCount++;
-    waiter.nextOfOwner = firstWaiter;
-    if (firstWaiter != null) {
-      firstWaiter.previousOfOwner = waiter;
+    if (firstWaitersByWaitId == null && firstWaiter != null && firstWaiter.waitId != waiter.waitId) {
+      firstWaitersByWaitId = new Int2ObjectOpenHashMap<>();
+      firstWaitersByWaitId.put(firstWaiter.waitId, firstWaiter);
     }
-    firstWaiter = waiter;
+    Waiter ofSameWait =
+        firstWaitersByWaitId == null ? null : firstWaitersByWaitId.put(waiter.waitId, waiter);
+    Waiter next = ofSameWait == null ? firstWaiter : ofSameWait;
+    waiter.nextOfOwner = next;
+    if (next != null) {
+      waiter.previousOfOwner = next.previousOfOwner;
+      next.previousOfOwner = waiter;
+    }
+    if (waiter.previousOfOwner == null) {
+      firstWaiter = waiter;
+    } else {
+      waiter.previousOfOwner.nextOfOwner = waiter;
+    }
   }
 
   final void unlinkWaiter(Waiter waiter) {
     waiterCount--;
+    if (firstWaitersByWaitId != null && firstWaitersByWaitId.get(waiter.waitId) == waiter) {
+      if (waiter.nextOfOwner != null && waiter.nextOfOwner.waitId == waiter.waitId) {
+        firstWaitersByWaitId.put(waiter.waitId, waiter.nextOfOwner);
+      } else {
+        firstWaitersByWaitId.remove(waiter.waitId);
+      }
+    }
     if (waiter.previousOfOwner == null) {
       firstWaiter = waiter.nextOfOwner;
     } else {

@@ -1,5 +1,7 @@
 package io.probekv.core.lock;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.NavigableSet;
@@ -25,6 +27,7 @@ final class WaitQueue {
   final NavigableSet<Waiter> prioritizedWaiters = new TreeSet<>(PRIORITY_ORDER);
 
   private final Set<Waiter> arrivalOrder = new LinkedHashSet<>();
+  private @Nullable Map<LockOwner, Integer> countsByOwner;
   final ReaderWindow window = new ReaderWindow();
   long lastHandoverMicros;
 
@@ -47,7 +50,23 @@ final class WaitQueue {
     return arrivalOrder.contains(waiter);
   }
 
+  /** The first call builds an index, which the queue then maintains. */
+  boolean containsOwner(LockOwner owner) {
+    if (countsByOwner == null) {
+      countsByOwner = new HashMap<>();
+      arrivalOrder.forEach(waiter -> countOwner(waiter, 1));
+    }
+    return countsByOwner.containsKey(owner);
+  }
+
+  private void countOwner(Waiter waiter, int delta) {
+    if (countsByOwner != null && countsByOwner.merge(waiter.owner, delta, Integer::sum) == 0) {
+      countsByOwner.remove(waiter.owner);
+    }
+  }
+
   void addWaiter(Waiter waiter) {
+    countOwner(waiter, 1);
     waiters.add(waiter);
     arrivalOrder.add(waiter);
     exclusiveCount += waiter.isExclusiveRequest ? 1 : 0;
@@ -65,6 +84,7 @@ final class WaitQueue {
   }
 
   void removeWaiter(Waiter waiter) {
+    countOwner(waiter, -1);
     waiters.remove(waiter);
     arrivalOrder.remove(waiter);
     prioritizedWaiters.remove(waiter);

@@ -178,7 +178,7 @@ public final class CallLocker {
     if (transaction.waits.isEmpty()) {
       registry.releaseTransaction(transaction);
     } else {
-      failCall(transaction, transaction.waits.get(0).call, code, reason);
+      failCall(transaction, transaction.waits.values().iterator().next().call, code, reason);
     }
   }
 
@@ -190,7 +190,7 @@ public final class CallLocker {
     ShardTransaction transaction = registry.findTransaction(txnId);
     if (transaction != null
         && transaction.phase == ShardTransaction.Phase.READING
-        && transaction.listWaiters().stream().anyMatch(waiter -> waiter.getWaitId() == waitId)) {
+        && !transaction.listWaiters(waitId).isEmpty()) {
       failTransaction(transaction, ErrorCode.UNAVAILABLE, LockService.LOCKS_LOST);
     }
   }
@@ -297,7 +297,7 @@ public final class CallLocker {
         wait.call,
         keys,
         wait.transaction.maxSlot,
-        () -> wait.transaction.waits.contains(wait),
+        wait::isPending,
         () -> {
           resumeTimeout.run();
           onLoaded.run();

@@ -28,19 +28,19 @@ final class CallWaits {
         new ShardTransaction.Wait(
             transaction, call, loop.getMonotonicMs() + call.options().timeoutMs());
     wait.withdrawnWait = withdrawnWaits.removeEntry(call.txnId());
-    transaction.waits.add(wait);
+    transaction.waits.put(call.waitId(), wait);
     waitsByDeadline.add(wait);
     return wait;
   }
 
   void removeWait(ShardTransaction.Wait wait) {
-    wait.transaction.waits.remove(wait);
+    wait.transaction.waits.remove(wait.call.waitId(), wait);
     waitsByDeadline.remove(wait);
   }
 
   void removeWaits(ShardTransaction transaction) {
     if (!transaction.waits.isEmpty()) {
-      transaction.waits.forEach(waitsByDeadline::remove);
+      transaction.waits.values().forEach(waitsByDeadline::remove);
       transaction.waits.clear();
     }
   }

@@ -1,5 +1,7 @@
 package io.probekv.core.shard.locking;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.lock.LockOwner;
@@ -80,11 +82,18 @@ public final class ShardTransaction extends LockOwner {
       this.call = call;
       this.deadlineMs = deadlineMs;
     }
+
+    boolean isPending() {
+      return transaction.findWait(call.waitId()) == this;
+    }
   }
 
   final long lockToken;
   final MemoryCharge charge;
-  final List<Wait> waits = new ArrayList<>(0);
+
+  /** By wait id, in the order of arrival. */
+  final Map<Integer, Wait> waits = new LinkedHashMap<>();
+
   Phase phase = Phase.READING;
   boolean released;
   int maxSlot;
@@ -217,7 +226,7 @@ public final class ShardTransaction extends LockOwner {
   }
 
   public int[] listWaitIds() {
-    return waits.stream().mapToInt(wait -> wait.call.waitId()).toArray();
+    return waits.keySet().stream().mapToInt(Integer::intValue).toArray();
   }
 
   public void startAttempt(ShardMessage.Prepare request) {
@@ -373,11 +382,6 @@ public final class ShardTransaction extends LockOwner {
   }
 
   public @Nullable Wait findWait(int waitId) {
-    for (Wait wait : waits) {
-      if (wait.call.waitId() == waitId) {
-        return wait;
-      }
-    }
-    return null;
+    return waits.get(waitId);
   }
 }

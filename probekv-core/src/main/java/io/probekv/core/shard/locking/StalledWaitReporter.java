@@ -36,7 +36,7 @@ final class StalledWaitReporter {
   /** Takes a {@code wait} whose call has just been queued. */
   void reportIfStalled(ShardTransaction.Wait wait) {
     long nowMs = context.loop.getMonotonicMs();
-    if (wait.transaction.listWaiters().stream()
+    if (wait.transaction.listWaiters(wait.call.waitId()).stream()
         .anyMatch(waiter -> hasSlowHolder(waiter.getLock(), nowMs))) {
       addReport(wait.transaction);
     } else {
@@ -47,7 +47,7 @@ final class StalledWaitReporter {
   void reportLongWaits(long nowMs) {
     while (!unreportedCalls.isEmpty() && unreportedCalls.element().dueMs() <= nowMs) {
       ShardTransaction.Wait wait = unreportedCalls.remove().callWait();
-      if (wait.transaction.waits.contains(wait)) {
+      if (wait.isPending()) {
         addReport(wait.transaction);
       }
     }

@@ -148,7 +148,7 @@ public final class TransactionRegistry {
     for (ShardTransaction transaction : transactions.values()) {
       transaction.charge.setBytes(0);
       permits.releasePermit(transaction.getTxnId());
-      transaction.waits.forEach(wait -> context.environment.redirectCall(wait.call));
+      transaction.waits.values().forEach(wait -> context.environment.redirectCall(wait.call));
       if (transaction.isVotePending() && transaction.request != null) {
         context.environment.redirectCall(transaction.request);
       }

@@ -76,7 +76,7 @@ public final class WaitDepthLimiter {
     // Only calls that retry by themselves read uncommitted values. Others would see the error.
     return owner.deepWaitId == waitId
             && (owner.readsUncommitted || permits.hasLongBacklog())
-            && owner.listWaiters().size() == 1
+            && owner.getWaiterCount() == 1
             && holder.getAge() - owner.getAge() <= MAX_AGE_DIFFERENCE_MICROS
         ? new CoordinatorMessage.DeepWait(
             owner.getTxnId(), context.shardId, waitId, waitId == DirectWaits.WAIT_ID)

@@ -17,6 +17,9 @@ public final class ProgressMonitor {
    */
   private static final int TRANSACTIONS_PER_TICK = 1000;
 
+  /** The same holds for more calls, of which one transaction can have hundreds. */
+  private static final int CALLS_PER_TICK = 4000;
+
   private static final int MAX_TICKS_PER_CHECK = 8;
 
   /** How long after the deadline a commit waits for the answers to its cancellation. */
@@ -25,6 +28,7 @@ public final class ProgressMonitor {
   private final CoordinatorContext context;
   private final TransactionTable table;
   private int uncheckedTickCount;
+  private int checkedCallCount;
 
   public ProgressMonitor(TransactionTable table) {
     this.context = table.getContext();
@@ -35,11 +39,13 @@ public final class ProgressMonitor {
    * Most transactions end within one tick, and no timeout is shorter. StartQueue is in start order.
    */
   public void checkOldTransactions() {
-    if (++uncheckedTickCount
-        < Math.min(MAX_TICKS_PER_CHECK, table.getAdmittedCount() / TRANSACTIONS_PER_TICK)) {
+    int tickCount =
+        Math.max(table.getAdmittedCount() / TRANSACTIONS_PER_TICK, checkedCallCount / CALLS_PER_TICK);
+    if (++uncheckedTickCount < Math.min(MAX_TICKS_PER_CHECK, tickCount)) {
       return;
     }
     uncheckedTickCount = 0;
+    checkedCallCount = 0;
     table
         .streamAdmitted()
         .takeWhile(transaction -> transaction.getElapsedMs() >= TICK_MS)
@@ -55,6 +61,8 @@ public final class ProgressMonitor {
     if (transaction.hasEnded()) {
       return;
     }
+    checkedCallCount += transaction.getCalls().size();
+    context.loop().recordKeyWork(transaction.getCalls().size());
     ShardCall failedCall = null;
     for (ShardCall call : transaction.getCalls()) {
       if (call.checkProgress() && (failedCall == null || call.hasTimedOut())) {

@@ -57,7 +57,7 @@ public final class ResponseHandler {
     if (transaction == null) {
       return;
     }
-    ShardCall call = findCall(transaction, response.waitId());
+    ShardCall call = transaction.findCall(response.waitId());
     if (call == null) {
       if (response instanceof CoordinatorMessage.Rejected rejected
           && context.detector().hasAnnouncedIntents(transaction, rejected.waitId())) {
@@ -85,7 +85,7 @@ public final class ResponseHandler {
 
   /** Returns whether the call {@code waitId} is still unanswered. */
   private boolean recordQueuedCall(Transaction transaction, int senderId, int waitId) {
-    ShardCall call = findCall(transaction, waitId);
+    ShardCall call = transaction.findCall(waitId);
     if (call != null) {
       call.recordQueued(senderId);
       transaction.getSession().recordLockWait();
@@ -103,15 +103,6 @@ public final class ResponseHandler {
       }
     }
     return call != null;
-  }
-
-  private static @Nullable ShardCall findCall(Transaction transaction, int waitId) {
-    for (ShardCall call : transaction.getCalls()) {
-      if (call.getWaitId() == waitId) {
-        return call;
-      }
-    }
-    return null;
   }
 
   public void resendWrites(int senderId, CoordinatorMessage.QueryWrites query) {

@@ -1,5 +1,8 @@
 package io.probekv.core.txn.lifecycle;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Collections;
 import io.probekv.core.deadlock.TrackedTransaction;
 import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.txn.context.CoordinatorContext;
@@ -29,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * commit.
  */
 public final class Transaction extends TrackedTransaction {
-  /** The coordinator and the shards search a transaction's running requests linearly. */
+  /** Bounds the calls that one transaction has at its shards. The others are intents. */
   private static final int MAX_RUNNING_REQUESTS = 256;
 
   /** Its key in its session. */
@@ -56,6 +59,7 @@ public final class Transaction extends TrackedTransaction {
   private final ArrayDeque<PendingRequest> queuedRequests = new ArrayDeque<>(0);
 
   private final List<ShardCall> calls = new ArrayList<>(4);
+  private final Map<Integer, ShardCall> callsByWaitId = new HashMap<>();
   private @Nullable Snapshot snapshot;
   private @Nullable WaitChain waitChain;
   private @Nullable CommitAttempt preparedCommit;
@@ -170,6 +174,7 @@ public final class Transaction extends TrackedTransaction {
       context.detector().onWaitEnded(this, call.getWaitId(), false);
     }
     calls.clear();
+    callsByWaitId.clear();
   }
 
   public Snapshot getSnapshot() {
@@ -316,10 +321,16 @@ public final class Transaction extends TrackedTransaction {
 
   void addCall(ShardCall call) {
     calls.add(call);
+    callsByWaitId.put(call.getWaitId(), call);
+  }
+
+  @Nullable ShardCall findCall(int waitId) {
+    return callsByWaitId.get(waitId);
   }
 
   void removeCall(ShardCall call) {
     calls.remove(call);
+    callsByWaitId.remove(call.getWaitId());
   }
 
   public List<ShardCall> getCalls() {
@@ -411,6 +422,7 @@ public final class Transaction extends TrackedTransaction {
     queuedRequests.clear();
     calls.forEach(ShardCall::releasePrepareLimit);
     calls.clear();
+    callsByWaitId.clear();
     charge.setBytes(0);
     quotaUse.release();
     table.removeTransaction(this);

@@ -60,7 +60,11 @@ public final class LockingRead extends KeyRead {
 
   @Override
   public List<LockIntent> listIntents() {
-    List<LockIntent> intents = new ArrayList<>(listCommitIntents.get());
+    List<LockIntent> commitIntents = listCommitIntents.get();
+    if (nextIndex == keys.size() && stripeLocks == null && listKnownStripes().isEmpty()) {
+      return commitIntents;
+    }
+    List<LockIntent> intents = new ArrayList<>(commitIntents);
     intents.addAll(LockIntent.createForKeys(keys.subList(nextIndex, keys.size()), mode));
     if (stripeLocks != null && stripeLocks.hasReleasedLocks()) {
       intents.addAll(LockIntent.createForKeys(keys, mode));
