@@ -6,6 +6,7 @@ import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.Waiter;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -71,10 +72,13 @@ final class RedundantLocks {
     this.lastSerial = lastSerial;
     requiredWaiters.clear();
     KnownPairs pairs = new KnownPairs(stalledSerial);
-    awaitedLocks.forEach(lock -> selectWaiters(lock, pairs));
-    return awaitedLocks.stream()
-        .filter(lock -> lock.getWaitersAndIntents().stream().anyMatch(this::isRequired))
-        .toList();
+    List<Lock> requiredLocks = new ArrayList<>();
+    for (Lock lock : awaitedLocks) {
+      if (selectWaiters(lock, pairs)) {
+        requiredLocks.add(lock);
+      }
+    }
+    return requiredLocks;
   }
 
   /** Returns whether the many parallel calls of {@code owner} count as one wait. */
@@ -96,7 +100,9 @@ final class RedundantLocks {
     return waiter.isOnlyWaiterOfOwner() || requiredWaiters.contains(waiter);
   }
 
-  private void selectWaiters(Lock lock, KnownPairs pairs) {
+  /** Returns whether a waiter of {@code lock} is required. */
+  private boolean selectWaiters(Lock lock, KnownPairs pairs) {
+    boolean hasRequiredWaiter = false;
     Int2LongMap holders = null;
 
     for (Waiter waiter : lock.getWaitersAndIntents()) {
@@ -104,13 +110,16 @@ final class RedundantLocks {
         if (waiter.getOwner().mayBlockOthers()) {
           requiredWaiters.add(waiter);
         }
+        hasRequiredWaiter = true;
         continue;
       }
       holders = holders == null ? createHolderBitmap(lock, pairs) : holders;
       if (pairs.addPairs(waiter, holders)) {
         requiredWaiters.add(waiter);
+        hasRequiredWaiter = true;
       }
     }
+    return hasRequiredWaiter;
   }
 
   private static Int2LongMap createHolderBitmap(Lock lock, KnownPairs pairs) {

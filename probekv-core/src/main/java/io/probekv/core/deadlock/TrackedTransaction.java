@@ -1,13 +1,13 @@
 package io.probekv.core.deadlock;
 
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.InheritedAge;
 import io.probekv.protocol.peer.Shortcut.LockId;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The detector's state for one transaction, at its coordinator. */
@@ -19,7 +19,6 @@ public class TrackedTransaction {
 
     /** Whether an owner check of its shard has listed it in a lock queue. */
     boolean isReportedQueued;
-
 
     PendingWait(int waitId) {
       this.waitId = waitId;

@@ -1,14 +1,14 @@
 package io.probekv.core.lock;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -29,7 +29,6 @@ public final class Lock {
 
   /** A longer search for an owner's hold or waiter builds an index. */
   private static final int MAX_SEARCH_LENGTH = 16;
-
 
   final Key key;
   // Holds are linked in grant order.

@@ -1,8 +1,8 @@
 package io.probekv.core.lock;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -134,7 +134,8 @@ public class LockOwner {
   /** Returns a copy of the queued requests of one wait, newest first. */
   public final List<Waiter> listWaiters(int waitId) {
     List<Waiter> waiters = new ArrayList<>(2);
-    for (Waiter waiter = firstWaitersByWaitId == null ? firstWaiter : firstWaitersByWaitId.get(waitId);
+    for (Waiter waiter =
+            firstWaitersByWaitId == null ? firstWaiter : firstWaitersByWaitId.get(waitId);
         waiter != null && waiter.waitId == waitId;
         waiter = waiter.nextOfOwner) {
       waiters.add(waiter);
@@ -165,7 +166,9 @@ public class LockOwner {
 
   final void linkWaiter(Waiter waiter) {
     waiterCount++;
-    if (firstWaitersByWaitId == null && firstWaiter != null && firstWaiter.waitId != waiter.waitId) {
+    if (firstWaitersByWaitId == null
+        && firstWaiter != null
+        && firstWaiter.waitId != waiter.waitId) {
       firstWaitersByWaitId = new Int2ObjectOpenHashMap<>();
       firstWaitersByWaitId.put(firstWaiter.waitId, firstWaiter);
     }

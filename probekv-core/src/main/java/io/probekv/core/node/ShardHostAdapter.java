@@ -40,9 +40,9 @@ final class ShardHostAdapter implements LocalShards {
   }
 
   @Override
-  public boolean hasLargeTransaction(int shardId) {
+  public boolean hasLargeLockLoad(int shardId) {
     Shard shard = shardHost.findShard(shardId);
-    return shard != null && shard.hasLargeUnpreparedTransaction();
+    return shard != null && shard.hasLargeLockLoad();
   }
 
   @Override

@@ -166,10 +166,8 @@ public final class Shard implements StateMachine {
                                 == environment.loop.getServerId()));
   }
 
-  public boolean hasLargeUnpreparedTransaction() {
-    return leader != null
-        && leader.getLocks().getRegistry().getTransactions().stream()
-            .anyMatch(transaction -> transaction.getPrepare() == null && transaction.isLarge());
+  public boolean hasLargeLockLoad() {
+    return leader != null && leader.getLocks().hasLargeLoad();
   }
 
   public ShardStats getStats() {

@@ -14,7 +14,9 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -102,18 +104,90 @@ final class LargeWaitTest {
   void plannedTransferWaitsUpToThirtySecondsForALargeTransaction(
       int keyCount, int expectedDeclineCount) {
     ScriptedTransaction holder = fixture.beginHolder(Arrays.copyOf(keys, keyCount));
-    long term = leader.getNode(0).getReplicaHost().findStatus(1).term();
-    SimLoop loop = leader.getProcess().getLoop(0);
-    var directive = new PlacementMessage.TransferLeader(1, term, leader.getId() % 3 + 1);
 
     int declineCount = -1;
     while (fixture.cluster.getLeaderId(1) == leader.getId() && declineCount++ < 60) {
       holder.lockShared(keys[0]);
-      loop.submitTask(() -> loop.send(leader.getId(), directive));
+      sendTransferDirective();
       fixture.simulator.runForMs(1010);
     }
 
     assertThat(declineCount).isEqualTo(expectedDeclineCount);
+  }
+
+  /** Only one of a transaction's parallel reads is a pair, so the pair limit sees nothing dense. */
+  @Test
+  void parallelReadsBehindOneHolderSurviveLatePeriodsAndATransferDirective() {
+    Key[] itemKeys = Arrays.copyOf(keys, 250);
+    ScriptedTransaction holder = fixture.beginHolder(itemKeys);
+    List<ScriptedTransaction> readers = startReaders(itemKeys, 60);
+
+    for (int pauseCount = 0; pauseCount < 5; pauseCount++) {
+      leader.getProcess().pause();
+      fixture.simulator.runForMs(320);
+      leader.getProcess().resume();
+      fixture.simulator.runForMs(30);
+    }
+    sendTransferDirective();
+    fixture.simulator.runForMs(500);
+    holder.commitWrites(SimTransaction.createPut(keys[0], "0"));
+
+    assertThat(fixture.awaitErrorCodes(List.of(holder))).containsOnlyNulls();
+    assertThat(readers).noneMatch(ScriptedTransaction::hasEnded);
+  }
+
+  @Test
+  void cycleThroughAnyOfManyParallelReadsIsBroken() {
+    Key[] itemKeys = Arrays.copyOf(keys, 250);
+    fixture.beginHolder(Arrays.copyOf(itemKeys, 200));
+    ScriptedTransaction refund = fixture.beginHolder(Arrays.copyOfRange(itemKeys, 200, 250));
+    ScriptedTransaction reader = fixture.beginHolder(Key.of("customer"));
+    startReaders(itemKeys, 20);
+    Arrays.stream(itemKeys).forEach(reader::lockShared);
+    fixture.simulator.runForMs(500);
+
+    refund.lockExclusive(Key.of("customer"));
+
+    fixture.simulator.runUntil("the victim's abort", 1000, reader::hasEnded);
+    assertThat(reader.getErrorCode()).isEqualTo(ErrorCode.DEADLOCK);
+  }
+
+  /** Each reader passes the writer in all 100 queues at once, not in one queue a period. */
+  @Test
+  void cycleThroughTheQueuesOfManyParallelReadsIsReordered() {
+    Key[] itemKeys = Arrays.copyOf(keys, 100);
+    ScriptedTransaction writer = fixture.beginTransaction();
+    ScriptedTransaction sharer = fixture.beginTransaction();
+    fixture.awaitGrant(sharer.lockShared(itemKeys));
+    ScriptedTransaction otherWriter = fixture.beginTransaction();
+    ScriptedTransaction reader = fixture.beginHolder(Key.of("customer"));
+    writer.lockExclusive(itemKeys);
+    otherWriter.lockExclusive(itemKeys);
+    fixture.simulator.runForMs(100);
+    var reads = Arrays.stream(itemKeys).map(reader::lockShared).toList();
+    fixture.simulator.runForMs(500);
+    assertThat(reads).noneMatch(CompletableFuture::isDone);
+
+    sharer.lockExclusive(Key.of("customer"));
+
+    fixture.simulator.runUntil(
+        "all grants", 1500, () -> reads.stream().allMatch(CompletableFuture::isDone));
+    assertThat(reader.hasEnded()).isFalse();
+  }
+
+  private List<ScriptedTransaction> startReaders(Key[] itemKeys, int readerCount) {
+    List<ScriptedTransaction> readers =
+        Stream.generate(fixture::beginTransaction).limit(readerCount).toList();
+    readers.forEach(reader -> Arrays.stream(itemKeys).forEach(reader::lockShared));
+    fixture.simulator.runForMs(500);
+    return readers;
+  }
+
+  private void sendTransferDirective() {
+    long term = leader.getNode(0).getReplicaHost().findStatus(1).term();
+    SimLoop loop = leader.getProcess().getLoop(0);
+    var directive = new PlacementMessage.TransferLeader(1, term, leader.getId() % 3 + 1);
+    loop.submitTask(() -> loop.send(leader.getId(), directive));
   }
 
   /** Returns once the commit is queued for its locks. */

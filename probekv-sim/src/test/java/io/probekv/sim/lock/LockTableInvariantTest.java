@@ -55,6 +55,44 @@ class LockTableInvariantTest {
     }
   }
 
+  /** Locks and owners have enough holds and waiters to build their indexes. */
+  @Test
+  void indexesAgreeWithTheListsOfHoldsAndWaiters() {
+    for (int seed = 0; seed < 5; seed++) {
+      LockTableFixture fixture = new LockTableFixture(seed);
+      RandomGenerator random = fixture.simulator.getRandom();
+      List<LockOwner> owners =
+          IntStream.range(0, 40).mapToObj(i -> fixture.createOwner("owner" + i)).toList();
+      for (int step = 0; step < 8000; step++) {
+        LockOwner owner = fixture.simulator.drawElement(owners);
+        Key key = Key.of("key" + random.nextInt(40));
+        int waitId = random.nextInt(12);
+        LockMode mode =
+            step % 4000 > 2000 && random.nextInt(30) == 0 ? LockMode.EXCLUSIVE : LockMode.SHARED;
+        fixture.table.acquire(owner, waitId, key, mode);
+        Lock lock = fixture.table.findLock(key);
+        checkLock(lock);
+        if (random.nextInt(60) == 0) {
+          fixture.table.releaseAll(fixture.simulator.drawElement(owners));
+        }
+
+        LockOwner other = fixture.simulator.drawElement(owners);
+        assertThat(lock.findHold(other))
+            .isSameAs(
+                lock.listHolds().stream()
+                    .filter(hold -> hold.getOwner() == other)
+                    .findAny()
+                    .orElse(null));
+        assertThat(other.listWaiters(waitId))
+            .isEqualTo(
+                other.listWaiters().stream().filter(next -> next.getWaitId() == waitId).toList());
+        assertThat(other.listWaiters()).hasSize(other.getWaiterCount());
+      }
+      owners.forEach(fixture.table::releaseAll);
+      assertThat(fixture.table.getLocks()).isEmpty();
+    }
+  }
+
   @Test
   void requestForAFreeLockNeverWaitsForItsOwnHold() {
     for (int seed = 0; seed < 300; seed++) {

@@ -16,8 +16,11 @@ public interface LocalShards {
   /** Returns a count that increases with each commit while this loop leads the shard. */
   long getCommitCount(int shardId);
 
-  /** Returns whether a transfer would abort a transaction with thousands of locks on the shard. */
-  boolean hasLargeTransaction(int shardId);
+  /**
+   * Returns whether the shard has an unprepared transaction of thousands of locks, or very many
+   * waiters.
+   */
+  boolean hasLargeLockLoad(int shardId);
 
   /** Splits the shard if this loop leads it and {@code splitSlot} is inside its range. */
   void requestSplit(int shardId, int splitSlot, int childShardId);

@@ -160,11 +160,11 @@ final class ReplicaAgent {
   }
 
   /**
-   * The load of a large transaction can itself cause the transfer that would abort it, and then its
-   * retry. The planner asks again. After each period of declines, one as long has none.
+   * A large lock load can itself cause the transfer, which would abort its holders and only move
+   * the load. The planner asks again. After each period of declines, one as long has none.
    */
   private boolean shouldDeclineTransfer(int groupId) {
-    if (!shards.hasLargeTransaction(groupId)) {
+    if (!shards.hasLargeLockLoad(groupId)) {
       return false;
     }
     long nowMs = loop.getMonotonicMs();

@@ -28,6 +28,8 @@ public final class LockService
   public static final String LOCKS_LOST =
       "lost the transaction's locks in a leader change, after its coordinator was unresponsive, or because a write that it read did not commit";
 
+  private static final int MIN_LARGE_WAITER_COUNT = 10_000;
+
   private final LeaderContext context;
   private final LockTable<ShardTransaction> table;
   private final ShardDetector detector;
@@ -164,6 +166,14 @@ public final class LockService
   @Override
   public OptionalLong readCounter(Key key) {
     return counters.readCounter(key);
+  }
+
+  /** Returns whether it has a large unprepared transaction, or very many waiters. */
+  public boolean hasLargeLoad() {
+    Collection<ShardTransaction> transactions = registry.getTransactions();
+    return transactions.stream().anyMatch(next -> next.getPrepare() == null && next.isLarge())
+        || transactions.stream().mapToInt(LockOwner::getWaiterCount).sum()
+            >= MIN_LARGE_WAITER_COUNT;
   }
 
   public void tick() {

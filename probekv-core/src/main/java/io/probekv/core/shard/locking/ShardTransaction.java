@@ -1,7 +1,5 @@
 package io.probekv.core.shard.locking;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.lock.LockOwner;
@@ -16,8 +14,10 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -221,7 +221,7 @@ public final class ShardTransaction extends LockOwner {
     return charge.getBytes();
   }
 
-  public boolean isLarge() {
+  boolean isLarge() {
     return charge.getBytes() >= MIN_LARGE_BYTES;
   }
 

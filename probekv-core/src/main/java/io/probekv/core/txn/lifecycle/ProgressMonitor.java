@@ -40,7 +40,8 @@ public final class ProgressMonitor {
    */
   public void checkOldTransactions() {
     int tickCount =
-        Math.max(table.getAdmittedCount() / TRANSACTIONS_PER_TICK, checkedCallCount / CALLS_PER_TICK);
+        Math.max(
+            table.getAdmittedCount() / TRANSACTIONS_PER_TICK, checkedCallCount / CALLS_PER_TICK);
     if (++uncheckedTickCount < Math.min(MAX_TICKS_PER_CHECK, tickCount)) {
       return;
     }

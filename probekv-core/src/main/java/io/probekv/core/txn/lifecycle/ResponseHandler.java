@@ -9,7 +9,6 @@ import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Passes the answers and reports of shards to the transactions that they concern. */
 public final class ResponseHandler {

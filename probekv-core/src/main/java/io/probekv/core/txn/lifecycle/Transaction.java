@@ -1,8 +1,5 @@
 package io.probekv.core.txn.lifecycle;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Collections;
 import io.probekv.core.deadlock.TrackedTransaction;
 import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.txn.context.CoordinatorContext;
@@ -20,7 +17,9 @@ import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
