@@ -9,6 +9,10 @@ public final class LongTurnMonitor {
   public static final long NOTICE_TTL_MS = 1000;
 
   private static final int MIN_KEY_COUNT = 20_000;
+
+  /** This many suffice in a turn that has already lasted for one interval. */
+  private static final int MIN_SLOW_KEY_COUNT = 1_000;
+
   private static final long NOTICE_INTERVAL_MICROS = 100_000;
   private final Loop loop;
   private final Runnable sendNotice;
@@ -24,7 +28,11 @@ public final class LongTurnMonitor {
   /** See {@link Loop#recordKeyWork}. */
   public void recordKeyWork(int keyCount) {
     turnKeyCount += keyCount;
-    if (turnKeyCount >= MIN_KEY_COUNT && loop.readMonotonicMicros() >= nextNoticeMicros) {
+    boolean isLongTurn =
+        turnKeyCount >= MIN_KEY_COUNT
+            || (turnKeyCount >= MIN_SLOW_KEY_COUNT
+                && loop.measureTurnMicros() >= NOTICE_INTERVAL_MICROS);
+    if (isLongTurn && loop.readMonotonicMicros() >= nextNoticeMicros) {
       nextNoticeMicros = loop.readMonotonicMicros() + NOTICE_INTERVAL_MICROS;
       sendNotice.run();
     }

@@ -56,6 +56,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final long STALL_CHECK_MS = 500;
   private static final long PROGRESS_PERIOD_MS = 100;
 
+  /** This many requests without any reply are an upload, like one large frame. */
+  private static final int MIN_UPLOAD_REQUEST_COUNT = 256;
+
   /** No request has this id, so clients drop the reply. */
   private static final long PROGRESS_REQUEST_ID = Long.MAX_VALUE;
 
@@ -77,6 +80,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private boolean isTurnEndScheduled;
   private boolean isStallCheckScheduled;
   private int turnRequestCount;
+  private int unansweredRequestCount;
   private boolean isPaused;
   private long incompleteFrameBytes;
 
@@ -149,7 +153,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     context.beginTurn();
     long nowMs = context.getLoop().getMonotonicMs();
     unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
-    if (incompleteFrameBytes > 0 && nowMs - unansweredSinceMs >= PROGRESS_PERIOD_MS) {
+    if ((incompleteFrameBytes > 0 || unansweredRequestCount >= MIN_UPLOAD_REQUEST_COUNT) && nowMs - unansweredSinceMs >= PROGRESS_PERIOD_MS) {
       writeReply(writer, PROGRESS_REQUEST_ID, new Reply.Ok());
       flushReplies();
     }
@@ -198,6 +202,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     turnRequestCount++;
+    if (++unansweredRequestCount % MIN_UPLOAD_REQUEST_COUNT == 0) {
+      reportUploadProgress();
+    }
     refusalPause.recordRequest(requestId, input.getPosition() - startPosition);
     try {
       dispatchRequest(requestId, request);
@@ -341,6 +348,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private void flushReplies() {
     unansweredSinceMs = Long.MAX_VALUE;
+    unansweredRequestCount = 0;
     writer.flush();
     recordBufferUsage();
     scheduleStallCheck();

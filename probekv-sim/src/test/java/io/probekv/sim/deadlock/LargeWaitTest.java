@@ -1,5 +1,8 @@
 package io.probekv.sim.deadlock;
 
+import io.probekv.protocol.peer.CoordinatorMessage;
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.ErrorCode;
@@ -133,6 +136,32 @@ final class LargeWaitTest {
     holder.commitWrites(SimTransaction.createPut(keys[0], "0"));
 
     assertThat(fixture.awaitErrorCodes(List.of(holder))).containsOnlyNulls();
+    assertThat(readers).noneMatch(ScriptedTransaction::hasEnded);
+  }
+
+  @Test
+  void releaseAnswersItsManyReadersOverSeveralTurns() {
+    Key[] itemKeys = Arrays.copyOf(keys, 250);
+    ScriptedTransaction holder = fixture.beginHolder(itemKeys);
+    List<ScriptedTransaction> readers = startReaders(itemKeys, 40);
+    Map<Long, Integer> grantCountsByTime = new HashMap<>();
+    fixture
+        .cluster
+        .getNetwork()
+        .addFilter(
+            envelope -> {
+              if (envelope.message() instanceof CoordinatorMessage.Granted) {
+                grantCountsByTime.merge(fixture.simulator.getNowMicros(), 1, Integer::sum);
+              }
+              return true;
+            });
+
+    holder.rollBack();
+    fixture.simulator.runForMs(50);
+
+    assertThat(grantCountsByTime.values().stream().mapToInt(count -> count).sum())
+        .isEqualTo(40 * 250);
+    assertThat(grantCountsByTime).hasSizeGreaterThan(1);
     assertThat(readers).noneMatch(ScriptedTransaction::hasEnded);
   }
 

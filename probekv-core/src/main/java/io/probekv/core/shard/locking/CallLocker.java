@@ -40,6 +40,9 @@ public final class CallLocker {
   private record EndedWait(
       ShardTransaction transaction, int waitId, Key key, AcquireResult result) {}
 
+  /** One release can grant 100,000 calls, whose replies would take the loop for a second. */
+  private static final int MAX_GRANTED_CALLS_PER_TURN = 4096;
+
   private final LeaderContext context;
   private final LockTable<ShardTransaction> table;
   private final TransactionRegistry registry;
@@ -55,6 +58,7 @@ public final class CallLocker {
   private final LockRequester requester;
   private final Listener listener;
   private final ArrayDeque<EndedWait> endedWaits = new ArrayDeque<>();
+  private boolean isContinuationScheduled;
 
   CallLocker(
       LeaderContext context,
@@ -226,8 +230,15 @@ public final class CallLocker {
     endedWaits.add(new EndedWait(transaction, waitId, key, result));
   }
 
-  void processEndedWaits() {
-    for (EndedWait ended = endedWaits.poll(); ended != null; ended = endedWaits.poll()) {
+  /** Returns false if it has left ended waits to a later turn. */
+  boolean processEndedWaits() {
+    int grantedCallCount = 0;
+    while (!endedWaits.isEmpty()) {
+      if (grantedCallCount == MAX_GRANTED_CALLS_PER_TURN) {
+        scheduleEndedWaits();
+        return false;
+      }
+      EndedWait ended = endedWaits.remove();
       ShardTransaction transaction = ended.transaction();
       depthLimiter.onHandover(ended.key());
       ShardTransaction.Wait wait = transaction.findWait(ended.waitId());
@@ -258,7 +269,21 @@ public final class CallLocker {
           && !loadConditionKeys(wait)) {
         waits.removeWait(wait);
         listener.onCallGranted(transaction, wait.call);
+        grantedCallCount++;
       }
+    }
+    return true;
+  }
+
+  private void scheduleEndedWaits() {
+    if (!isContinuationScheduled) {
+      isContinuationScheduled = true;
+      context.loop.schedule(
+          1,
+          () -> {
+            isContinuationScheduled = false;
+            processEndedWaits();
+          });
     }
   }
 

@@ -181,7 +181,10 @@ public final class LockService
     hotKeys.tick(nowMs);
     waits.removeExpiredWithdrawals(nowMs);
     detector.tick();
-    callLocker.processEndedWaits();
+    if (!callLocker.processEndedWaits()) {
+      // A wait that has its locks must not time out.
+      return;
+    }
     admission.tick();
     directWaits.cancelWaits(nowMs);
     callLocker.expireWaits(nowMs);

@@ -45,6 +45,7 @@ abstract class KeyRead extends CoordinatorOperation {
 
   KeyRead(Transaction transaction, long requestId, List<Key> keys) {
     super(transaction, requestId, Costs.estimateKeys(keys));
+    context.loop().recordKeyWork(keys.size());
     this.requestedKeys = keys;
     this.keys = keys;
     this.values = new byte[keys.size()][];
