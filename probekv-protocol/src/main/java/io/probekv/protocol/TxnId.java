@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record TxnId(int serverId, int loopIndex, @Fixed long incarnation, long sequence)
     implements Comparable<TxnId> {
+  /** The first sequence of the attempts that a coordinator begins while it drains. */
+  public static final long MIN_DRAIN_SEQUENCE = 1L << 48;
+
   private static final Comparator<TxnId> ORDER =
       Comparator.comparingLong(TxnId::incarnation)
           .thenComparingLong(TxnId::sequence)

@@ -50,6 +50,8 @@ public final class Node {
    */
   private static final long HOLDER_TIMEOUT_MS = 3_500;
 
+  private static final String SHUTDOWN_REASON = "is shutting down";
+
   private final Loop loop;
   private final Store store;
   private final ServerContext context;
@@ -319,7 +321,7 @@ public final class Node {
    * applies a timeout.
    */
   public void handOver(Runnable onDone) {
-    coordinator.startDraining("is shutting down");
+    coordinator.startDrainingNewClients(SHUTDOWN_REASON);
     awaitLockHolders(loop.getMonotonicMs(), onDone);
   }
 
@@ -333,6 +335,7 @@ public final class Node {
       loop.schedule(HANDOVER_POLL_MS, () -> awaitLockHolders(startMs, onDone));
       return;
     }
+    coordinator.startDraining(SHUTDOWN_REASON);
     placement.markStopping();
     replicaHost.startHandover();
     pollHandover(onDone);

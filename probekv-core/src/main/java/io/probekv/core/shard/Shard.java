@@ -152,7 +152,7 @@ public final class Shard implements StateMachine {
 
   /**
    * Returns whether an unprepared transaction holds a lock here, and arrived by {@code timeMs} or
-   * is coordinated by this server.
+   * began on this server before its drain.
    */
   public boolean hasEarlierLockHolder(long timeMs) {
     return leader != null
@@ -162,8 +162,8 @@ public final class Shard implements StateMachine {
                     transaction.getPrepare() == null
                         && transaction.hasHolds()
                         && (transaction.getCreatedMs() <= timeMs
-                            || transaction.getTxnId().serverId()
-                                == environment.loop.getServerId()));
+                            || (transaction.getTxnId().serverId() == environment.loop.getServerId()
+                                && transaction.getTxnId().sequence() < TxnId.MIN_DRAIN_SEQUENCE)));
   }
 
   public boolean hasLargeLockLoad() {

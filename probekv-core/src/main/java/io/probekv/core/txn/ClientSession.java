@@ -87,6 +87,10 @@ public final class ClientSession extends Session {
       }
       sendReply(requestId, CoordinatorOperation.OK);
     } else if (request instanceof TxnRequest.Ping ping) {
+      // Each Java client starts with a ping, and only those of 1.0.0 request nothing in it.
+      if (ping.equals(new TxnRequest.Ping())) {
+        markOldClient();
+      }
       sendReply(
           requestId,
           new TxnReply.Pong(

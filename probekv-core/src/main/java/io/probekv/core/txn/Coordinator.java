@@ -107,7 +107,7 @@ public final class Coordinator {
    * now, and counts it, or returns null. A caller can thereby refuse it before creating its state.
    */
   public Reply.@Nullable Failure tryRefuseStart(int timeoutMs) {
-    Reply.Failure refusal = table.findRefusal(timeoutMs);
+    Reply.Failure refusal = table.findRefusal(timeoutMs, /* isOldClient= */ false);
     if (refusal == null || !refusal.isStartRefusal()) {
       return null;
     }
@@ -120,7 +120,15 @@ public final class Coordinator {
    * finish.
    */
   public void startDraining(String reason) {
-    table.startDraining(reason);
+    table.startDraining(reason, /* includesOldClients= */ true);
+  }
+
+  /**
+   * Like {@link #startDraining}, but still serves the Java clients of 1.0.0. They return to a
+   * shard's leader after each refusal.
+   */
+  public void startDrainingNewClients(String reason) {
+    table.startDraining(reason, /* includesOldClients= */ false);
   }
 
   public void handleMessage(int senderId, CoordinatorMessage message) {

@@ -153,7 +153,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     context.beginTurn();
     long nowMs = context.getLoop().getMonotonicMs();
     unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
-    if ((incompleteFrameBytes > 0 || unansweredRequestCount >= MIN_UPLOAD_REQUEST_COUNT) && nowMs - unansweredSinceMs >= PROGRESS_PERIOD_MS) {
+    if ((incompleteFrameBytes > 0 || unansweredRequestCount >= MIN_UPLOAD_REQUEST_COUNT)
+        && nowMs - unansweredSinceMs >= PROGRESS_PERIOD_MS) {
       writeReply(writer, PROGRESS_REQUEST_ID, new Reply.Ok());
       flushReplies();
     }

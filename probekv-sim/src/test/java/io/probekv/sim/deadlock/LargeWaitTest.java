@@ -1,21 +1,21 @@
 package io.probekv.sim.deadlock;
 
-import io.probekv.protocol.peer.CoordinatorMessage;
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.SimProcess;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.cluster.SimTransaction;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;

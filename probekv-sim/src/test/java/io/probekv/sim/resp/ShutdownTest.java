@@ -3,13 +3,20 @@ package io.probekv.sim.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.sim.cluster.SimConnection;
 import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.cluster.SimTransaction;
 import io.probekv.sim.resp.SimRespCluster.Client;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server shuts down while a transaction holds a lock on a shard that it leads. */
 class ShutdownTest {
@@ -37,6 +44,35 @@ class ShutdownTest {
     resp.simulator.runForMs(4_500);
 
     assertThat(finishedLoopCount).hasValue(SimRespCluster.LOOP_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyAClientOfTheFirstReleaseIsServedUntilTheLeadershipsMove(boolean isOldClient) {
+    SimConnection connection = connectToLeader(isOldClient);
+    client.beginTransaction("GETFORUPDATE a");
+    startHandover();
+    resp.simulator.runForMs(2_000);
+
+    assertThat(commitPut(connection) instanceof Reply.Failure).isEqualTo(!isOldClient);
+    resp.simulator.runForMs(1_600);
+    assertThat(commitPut(connection)).isInstanceOf(Reply.Failure.class);
+    assertThat(finishedLoopCount).hasValue(SimRespCluster.LOOP_COUNT);
+  }
+
+  @Test
+  void lockThatAnOldClientTakesDuringTheShutdownDelaysOnlyTheDrain() {
+    SimConnection connection = connectToLeader(true);
+    String token = client.beginTransaction("GETFORUPDATE a");
+    startHandover();
+    resp.simulator.runForMs(100);
+    assertThat(resp.cluster.awaitReply(connection.beginTransaction().readForUpdate(Key.of("{a}b"))))
+        .isInstanceOf(TxnReply.Values.class);
+
+    client.runCommand("TXN.ROLLBACK " + token);
+    resp.simulator.runForMs(1_200);
+
+    assertThat(listLedShardIds(leaderId)).isEmpty();
   }
 
   @Test
@@ -121,6 +157,20 @@ class ShutdownTest {
     resp.simulator.runForMs(200);
 
     assertThat(payer.runCommand("TXN.COMMIT " + token + " SET " + payee + " 1")).isEqualTo("+OK");
+  }
+
+  /** Connects to the loop of the key "a". */
+  private SimConnection connectToLeader(boolean isOldClient) {
+    int shardId = resp.cluster.getMap().findShard(Key.of("a").getSlot()).id();
+    SimConnection connection =
+        resp.cluster.getServer(leaderId).openConnection(shardId % SimRespCluster.LOOP_COUNT);
+    resp.cluster.awaitReply(connection.sendRequest(new TxnRequest.Ping(!isOldClient)));
+    return connection;
+  }
+
+  private Reply commitPut(SimConnection connection) {
+    return resp.cluster.awaitReply(
+        connection.beginTransaction().commit(SimTransaction.createPut(Key.of("{a}b"), "1")));
   }
 
   private int findLeaderOfTwoShards() {

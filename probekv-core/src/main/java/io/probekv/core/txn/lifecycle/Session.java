@@ -35,6 +35,7 @@ public abstract class Session implements ReplySink {
   private boolean recordsDuration = true;
   private long firstLockWaitMs = Long.MAX_VALUE;
   private long lastLockWaitMs;
+  private boolean isOldClient;
   private boolean closed;
 
   protected Session(
@@ -80,6 +81,11 @@ public abstract class Session implements ReplySink {
   void recordLockWait() {
     lastLockWaitMs = context.loop().getMonotonicMs();
     firstLockWaitMs = Math.min(firstLockWaitMs, lastLockWaitMs);
+  }
+
+  /** Records that the connection is from a Java client of 1.0.0. */
+  protected final void markOldClient() {
+    isOldClient = true;
   }
 
   /** Leaves the duration of its transactions to the caller, who knows when they arrived. */
@@ -213,7 +219,7 @@ public abstract class Session implements ReplySink {
     String problem = checkOptions(options);
     Reply.Failure refusal =
         problem == null
-            ? table.findRefusal(options.timeoutMs())
+            ? table.findRefusal(options.timeoutMs(), isOldClient)
             : Reply.Failure.of(ErrorCode.ERR, problem);
     refusal = refusal == null ? quota.findRefusal(context, table.getOpenCount()) : refusal;
     if (refusal == null || (accessesStripes && refusal.code() == ErrorCode.OVERLOADED)) {

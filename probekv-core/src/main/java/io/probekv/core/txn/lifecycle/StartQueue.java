@@ -36,6 +36,7 @@ final class StartQueue {
   private boolean retryScheduled;
   private boolean starting;
   private @Nullable String drainReason;
+  private boolean refusesOldClients;
 
   StartQueue(CoordinatorContext context, Consumer<Transaction> onStart) {
     this.onStart = onStart;
@@ -51,13 +52,15 @@ final class StartQueue {
     return queue.size();
   }
 
-  void startDraining(String reason) {
+  void startDraining(String reason, boolean includesOldClients) {
     drainReason = reason;
+    refusesOldClients |= includesOldClients;
   }
 
   /** Returns why a transaction with {@code timeoutMs}, or 0 for none, may not begin, or null. */
-  Reply.@Nullable Failure findRefusal(int openTransactionCount, int timeoutMs) {
-    if (drainReason != null) {
+  Reply.@Nullable Failure findRefusal(
+      int openTransactionCount, int timeoutMs, boolean isOldClient) {
+    if (drainReason != null && (refusesOldClients || !isOldClient)) {
       return Reply.Failure.of(
           ErrorCode.UNAVAILABLE, "server " + loop.getServerId() + " " + drainReason);
     }

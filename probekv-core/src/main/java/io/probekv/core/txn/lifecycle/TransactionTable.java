@@ -56,12 +56,13 @@ public final class TransactionTable {
   }
 
   /** Returns why a transaction with {@code timeoutMs}, or 0 for none, may not begin, or null. */
-  public Reply.@Nullable Failure findRefusal(int timeoutMs) {
-    return startQueue.findRefusal(getOpenCount(), timeoutMs);
+  public Reply.@Nullable Failure findRefusal(int timeoutMs, boolean isOldClient) {
+    return startQueue.findRefusal(getOpenCount(), timeoutMs, isOldClient);
   }
 
-  public void startDraining(String reason) {
-    startQueue.startDraining(reason);
+  public void startDraining(String reason, boolean includesOldClients) {
+    startQueue.startDraining(reason, includesOldClients);
+    nextSequence = Math.max(nextSequence, TxnId.MIN_DRAIN_SEQUENCE);
   }
 
   public List<TransactionReport> listOldestTransactions(int limit) {
