@@ -45,6 +45,23 @@ before, because the pair limit no longer shed them after one late period.
 
 **Failed fix.** A transaction always ran 8 requests, and a loop 2,048 further ones. The longest `SET` fell from 2.3 s to between 0.3 and 0.5 s.
 But each completed read retracts the intents of those that are queued, so a model tester's cycle through one lasted over 4 s on 50 ms links. The limit was removed.
-Only the repetition in reports is fixed. A limit needs intents that survive the completion of other reads.
+Only the repetition in reports is fixed. A limit would need intents that survive the completion of other reads.
 
-**Tests.** In `checks/bugs/client`, `queued-reads-block-loops.py` is an expected failure, and `queued-read-hides-cycle.py` holds.
+**Fix.** There is no new limit. A profile showed five causes.
+
+| Cause | Change |
+|---|---|
+| Each call searched the lists of its transaction's calls, waits, waiters and holds. On one server, the search for a hold was 57% of the loop's samples. | Each list has an index. Those of locks are built only once a search is long. |
+| Each read was a pair of its own, so the pair limit refused the readers, and their retries returned | Over 8 calls of a transaction on a shard count as one wait. A reorder then applies to all of them. |
+| The coordinator checked 150,000 calls in every tick | The interval grows with the calls, to 200 ms. |
+| The client's ping waited behind its own requests, and the release answered all reads in one turn. The client then repeated them on another server. | The server reports progress as for a large upload, and a shard answers 4,096 granted calls a turn. |
+| The leader lost an election, or placement transferred the shard | See [long turns](long-turns.md). |
+
+The merged wait only omits waiters, so it cannot cause a false `DEADLOCK`. It could hide a cycle while a stale copy of an answered read represents it, which the next owner check releases.
+
+The longest `SET` fell from 2.5 s to 0.6 s with the first three changes, in one run each. The holder still lost its locks, or the client its server, in four of four runs on CPUs that
+a build or test run shared. With all five, the script held there.
+
+**Cost.** Each transaction has three more small maps, which was not measured. The pair limit no longer sheds these readers, so they can reach the memory budget: with a heap of 1 GiB, up to a third of the 600 ended with `OVERLOADED`.
+
+**Tests.** `LargeWaitTest`, `LockTableInvariantTest`, `BinaryPortTest`; `queued-reads-block-loops.py` and `queued-read-hides-cycle.py` in `checks/bugs/client`.

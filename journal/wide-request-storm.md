@@ -75,6 +75,8 @@ One of the 120 seeds still fails, with seven members and 2,080 ms. `OpenLockBugs
 A shard that passes a fallen age on in its next tick, instead of its next period, did not help. In 21 `--large` seeds with 50 ms links, shared locks and parallel requests, the median of the
 longest cycles stayed at 800 ms, the maximum rose from 2,000 to 2,560 ms, and there were 31% more victims. It was dropped.
 
+Letting a shared request that blocks others pass a head that blocks nobody was rejected on paper. It spares the scripted chain its victim, but not one whose head also has a waiter.
+
 No protocol can promise that such a chain ends without a victim. The holder may release the lock just after the chain's last edge has formed on another server. The lock's shard then cannot
 tell which of its two waiters the other one waits for. Delaying the handover only moves that moment. The chain is no deadlock while the holder runs, and
 from the handover on it is an ordinary cycle, which the same seeds break within 1,380 ms.

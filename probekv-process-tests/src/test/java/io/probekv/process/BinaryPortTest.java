@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.client.ProbeKvClient;
+import io.probekv.client.Transaction;
 import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.Subscription;
 import io.probekv.protocol.Key;
@@ -15,6 +16,7 @@ import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
+import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.feed.FeedFilter;
 import io.probekv.protocol.feed.FeedPosition;
@@ -212,6 +214,22 @@ final class BinaryPortTest {
       for (Socket socket : sockets) {
         socket.close();
       }
+    }
+  }
+
+  /** The client's ping would wait behind such requests, which no reply answers. */
+  @Test
+  void serverReportsProgressWhileItReadsManyBlockedRequests() throws Exception {
+    Request read = new TxnRequest.Read(1, TxnOptions.DEFAULT, false, List.of(Key.of("held")));
+    try (Transaction holder = client.beginTransaction();
+        Socket socket = openSession(client.getClusterMap().clusterId())) {
+      holder.getForUpdate("held");
+      for (int batch = 0; batch < 50 && socket.getInputStream().available() == 0; batch++) {
+        sendRequests(socket, read, 256);
+        Thread.sleep(100);
+      }
+
+      assertThat(readReplies(socket, 1)).containsOnlyKeys(Long.MAX_VALUE);
     }
   }
 
