@@ -24,6 +24,6 @@ Transfers for a replica's move, a shutdown or a bad disk are not affected.
 **Cost.** A server that is paused or cut off within 1 s of such a turn is replaced up to 1 s later. That includes the whole of a wait for 20,000 locks. A slow server can keep
 the leadership of a shard with such a load for 30 s longer. A follower on 1.0.0 still starts an election.
 
-**Not covered.** One stage or pause of over 1.4 s, or a pause of 450 ms before the first notice, still causes an election.
+**Not covered.** One stage or pause of over 1.4 s, or a pause of 450 ms before the first notice, still causes an election. A coordinator's stage of over 1 s still loses its transactions' locks.
 
 **Tests.** `LargeWaitTest`, `PeerConnectionTest`; checks/bugs/deadlock/large-wait-drops-holder.py.

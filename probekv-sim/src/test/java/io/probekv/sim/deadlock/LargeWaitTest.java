@@ -84,7 +84,13 @@ final class LargeWaitTest {
     ScriptedTransaction writer = commitAllKeys(coordinator);
     SimProcess slowProcess = (isLeaderSlow ? leader : coordinator).getProcess();
     slowProcess.pause();
-    fixture.simulator.runForMs(isLeaderSlow ? 1200 : 950);
+    fixture.simulator.runForMs(800);
+    if (!isLeaderSlow) {
+      // The turn's next stage renews the notice, and the turn outlasts the shard's owner checks.
+      slowProcess.getLoop(0).recordKeyWork(keys.length);
+      fixture.simulator.runForMs(400);
+    }
+    fixture.simulator.runForMs(400);
     slowProcess.resume();
     holder.commitWrites(SimTransaction.createPut(keys[0], "0"));
 
