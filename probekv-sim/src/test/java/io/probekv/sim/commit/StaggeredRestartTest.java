@@ -35,6 +35,8 @@ final class StaggeredRestartTest extends TwoShardFixture {
 
   StaggeredRestartTest() {
     super(NodeSettings.DEFAULT);
+    // A server that stops before it has saved any time stands for no quorum.
+    simulator.runForMs(1000);
     earlyServers.forEach(SimServer::kill);
     simulator.runForMs(25_000);
     commitWrite(getLeader(1), createAdd(firstKey, 1));
