@@ -69,11 +69,19 @@ final class ClusterClock {
   private volatile List<Integer> awaitedIds = List.of();
 
   ClusterClock(
-      Loop loop, ShardRouter router, ClockStore store, IntFunction<ClusterClock> getClockOfLoop) {
+      Loop loop,
+      ShardRouter router,
+      ClockStore store,
+      DiskProof diskProof,
+      IntFunction<ClusterClock> getClockOfLoop) {
     this.store = store;
     savedMicros = store.getSavedMicros();
     startMonotonicMicros = loop.readMonotonicMicros();
-    startupReadings = new StartupReadings(loop.getServerId(), loop::getMonotonicMs);
+    startupReadings =
+        new StartupReadings(
+            loop.getServerId(),
+            () -> savedMicros > 0 && diskProof.isProven(loop.getLoopCount()),
+            loop::getMonotonicMs);
     this.loop = loop;
     this.router = router;
     this.getClockOfLoop = getClockOfLoop;

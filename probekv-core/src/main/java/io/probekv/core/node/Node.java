@@ -75,7 +75,11 @@ public final class Node {
             logStore::isDiskFull);
     clock =
         new ClusterClock(
-            loop, placement.getRouter(), context.clockStore, index -> context.getNode(index).clock);
+            loop,
+            placement.getRouter(),
+            context.clockStore,
+            context.diskProof,
+            index -> context.getNode(index).clock);
     coordinator =
         new Coordinator(
             loop,
@@ -151,6 +155,7 @@ public final class Node {
     }
     clock.start();
     replicaHost.start();
+    context.diskProof.addLoop(replicaHost.getStatuses());
     if (!context.isBootstrapping) {
       return;
     }

@@ -21,6 +21,7 @@ public final class ServerContext {
   final boolean isBootstrapping;
   final Consumer<ClusterMap> mapListener;
   final LocalReplicas localReplicas = new LocalReplicas();
+  final DiskProof diskProof = new DiskProof();
   final Map<TxnId, Long> shutdownHolders = new ConcurrentHashMap<>();
   private final Map<Integer, Node> nodesByLoop = new HashMap<>();
 

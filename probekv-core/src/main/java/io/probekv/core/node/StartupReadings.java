@@ -6,6 +6,7 @@ import io.probekv.protocol.peer.PlacementMessage.ClockReading;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
@@ -13,6 +14,9 @@ import java.util.function.LongSupplier;
  * The recent readings of the other servers whose clocks are not set. Every commit is on a quorum of
  * a shard, so their saved times bound all timestamps once they intersect each such quorum. See
  * journal/time-goes-back-after-restart.md.
+ *
+ * <p>A server whose own saved time may be lost or old does not count itself. It then waits, and its
+ * readings say so, if it forms a quorum with silent voters.
  */
 final class StartupReadings {
   /** The sender of an older reading may have started to commit behind a partition. */
@@ -21,10 +25,12 @@ final class StartupReadings {
   private record Entry(ClockReading reading, long receivedMs) {}
 
   private final int ownId;
+  private final BooleanSupplier isOwnTimeProven;
   private final LongSupplier getMonotonicMs;
   private final Map<Integer, Entry> entriesByServerId = new HashMap<>();
 
-  StartupReadings(int ownId, LongSupplier getMonotonicMs) {
+  StartupReadings(int ownId, BooleanSupplier isOwnTimeProven, LongSupplier getMonotonicMs) {
+    this.isOwnTimeProven = isOwnTimeProven;
     this.ownId = ownId;
     this.getMonotonicMs = getMonotonicMs;
   }
@@ -79,8 +85,15 @@ final class StartupReadings {
     List<Integer> others =
         shard.listMembers().stream().filter(id -> id != ownId && !isCounted.test(id)).toList();
     int quorumSize = shard.replicas().size() / 2 + 1;
-    if (others.stream().filter(shard.replicas()::contains).count() >= quorumSize) {
+    List<Integer> otherVoters = others.stream().filter(shard.replicas()::contains).toList();
+    if (otherVoters.size() >= quorumSize) {
       return others;
+    }
+    if (!otherVoters.isEmpty()
+        && otherVoters.size() + 1 >= quorumSize
+        && shard.replicas().contains(ownId)
+        && !isOwnTimeProven.getAsBoolean()) {
+      return otherVoters;
     }
     // With a voter in each of three zones, a learner can replace only that of its own zone.
     boolean isOneZone =

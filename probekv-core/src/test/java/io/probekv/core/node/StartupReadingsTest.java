@@ -28,18 +28,35 @@ final class StartupReadingsTest {
     "125, 6, 6, 25"
   })
   void listsSilentQuorums(String voters, String learners, String answering, String expected) {
+    assertThat(listAwaitedServers(true, voters, learners, answering)).isEqualTo(parseIds(expected));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "123, '', 23, ''",
+    "123, '', 2, 3",
+    "1, 2, '', ''",
+    "234, '', 23, ''",
+    "123, 6, 23, ''"
+  })
+  void serverWithAnUnprovenTimeDoesNotCountItself(
+      String voters, String learners, String answering, String expected) {
+    assertThat(listAwaitedServers(false, voters, learners, answering))
+        .isEqualTo(parseIds(expected));
+  }
+
+  private static List<Integer> listAwaitedServers(
+      boolean isOwnTimeProven, String voters, String learners, String answering) {
     List<ServerInfo> servers =
         IntStream.rangeClosed(1, 6)
             .mapToObj(id -> new ServerInfo(id, "zone" + id % 3, "server" + id + ":7400"))
             .toList();
     ShardInfo shard =
         new ShardInfo(1, 0, Key.SLOT_COUNT, parseIds(voters), 1, parseIds(learners), 0, 0);
-    StartupReadings readings = new StartupReadings(1, () -> 0);
+    StartupReadings readings = new StartupReadings(1, () -> isOwnTimeProven, () -> 0);
     parseIds(answering).forEach(id -> readings.addReading(id, new ClockReading(1, false, false)));
 
-    assertThat(
-            readings.listAwaitedServers(new ClusterMap(1, 1, servers, List.of(shard), List.of(1))))
-        .isEqualTo(parseIds(expected));
+    return readings.listAwaitedServers(new ClusterMap(1, 1, servers, List.of(shard), List.of(1)));
   }
 
   private static List<Integer> parseIds(String digits) {

@@ -8,6 +8,8 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.PlacementMessage.ClockReading;
+import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimConnection;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.cluster.SimTransaction;
@@ -45,7 +47,9 @@ final class OpenSnapshotBugsTest extends TwoShardFixture {
 
   @ParameterizedTest
   @CsvSource({"false, true", "true, false"})
-  void lostDiskOfTheLastQuorumLetsSlowWallClocksSetTheTime(boolean isWiped, boolean isOrdered) {
+  void serverOfAnEarlierBuildSetsTheTimeFromItsSlowWallClock(
+      boolean hasEarlierBuild, boolean isOrdered) {
+    simulator.runForMs(1000);
     SimServer silent = getLeader(1);
     SimServer witness = listFollowers(1).get(0);
     List<SimServer> others =
@@ -55,14 +59,18 @@ final class OpenSnapshotBugsTest extends TwoShardFixture {
     commitWrite(silent, createAdd(firstKey, 1));
     long earlierTimestamp = readSnapshotTimestamp(silent, firstKey);
     List.of(silent, witness).forEach(SimServer::kill);
-    if (isWiped) {
-      witness.getDisk().wipe();
-      witness.deleteSavedTime();
-    }
     simulator.runForMs(100);
 
     others.forEach(server -> server.setClockSkewMs(-3_600_000));
-    others.forEach(SimServer::start);
+    others.stream()
+        .filter(server -> !(hasEarlierBuild && server.equals(witness)))
+        .forEach(SimServer::start);
+    if (hasEarlierBuild) {
+      // Such a server reports its wall clock as the cluster's time, without any wait.
+      var reading =
+          new ClockReading(observer.getProcess().getLoop(0).getWallClockMicros(), true, false);
+      network.deliverMessage(new Envelope(observer.getId(), coordinator.getId(), reading));
+    }
     simulator.runForMs(3000);
 
     assertThat(readSnapshotTimestamp(coordinator, secondKey) > earlierTimestamp)

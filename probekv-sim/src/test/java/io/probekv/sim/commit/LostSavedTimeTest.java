@@ -1,0 +1,109 @@
+package io.probekv.sim.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.core.node.NodeSettings;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.sim.cluster.SimServer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * The last commit is on two servers. All restart with slow wall clocks, but one of the two stays
+ * silent and the other may have lost its saved time.
+ */
+final class LostSavedTimeTest extends TwoShardFixture {
+  enum DiskFault {
+    WIPE,
+    CLOCK_FILE_LOSS,
+    REBOOT
+  }
+
+  private final SimServer silent = getLeader(1);
+  private final SimServer witness = listFollowers(1).get(0);
+  private final List<SimServer> others =
+      cluster.getServers().stream().filter(server -> !server.equals(silent)).toList();
+  private final long earlierTimestamp;
+
+  LostSavedTimeTest() {
+    super(NodeSettings.DEFAULT, 2);
+    simulator.runForMs(2000);
+    others.stream().filter(server -> !server.equals(witness)).forEach(SimServer::kill);
+    simulator.runForMs(25_000);
+    commitWrite(silent, createAdd(firstKey, 1));
+    earlierTimestamp = awaitTimestamp(startSnapshot(silent, firstKey));
+    silent.kill();
+  }
+
+  @Test
+  void currentDiskGivesTheTimeWithoutTheSilentServer() {
+    witness.kill();
+
+    startWithSlowClocks(others);
+
+    assertThat(awaitTimestamp(startSnapshot(coordinator, secondKey)))
+        .isGreaterThan(earlierTimestamp);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void unprovenDiskMakesAllWaitForTheSilentServer(DiskFault fault) {
+    applyFault(fault);
+
+    startWithSlowClocks(others);
+    assertThat(others).allMatch(server -> !server.getNode(0).describeClockWait().isEmpty());
+    startWithSlowClocks(List.of(silent));
+
+    assertThat(awaitTimestamp(startSnapshot(coordinator, secondKey)))
+        .isGreaterThan(earlierTimestamp);
+  }
+
+  @Test
+  void trustDiskOfAnotherServerEndsTheWait() {
+    applyFault(DiskFault.WIPE);
+    startWithSlowClocks(others);
+
+    trustDisk(observer);
+    simulator.runForMs(500);
+
+    commitWrite(coordinator, createAdd(secondKey, 1));
+  }
+
+  /** After a reboot, an old copy of a disk looks like the original. */
+  private void applyFault(DiskFault fault) {
+    if (fault == DiskFault.REBOOT) {
+      witness.cutPower();
+      return;
+    }
+    witness.kill();
+    witness.deleteSavedTime();
+    if (fault == DiskFault.WIPE) {
+      witness.getDisk().wipe();
+    }
+  }
+
+  private void startWithSlowClocks(List<SimServer> servers) {
+    simulator.runForMs(100);
+    servers.forEach(server -> server.setClockSkewMs(-3_600_000));
+    servers.forEach(SimServer::start);
+    simulator.runForMs(3000);
+  }
+
+  private CompletableFuture<Reply> startSnapshot(SimServer server, Key key) {
+    return server
+        .openConnection(0)
+        .sendRequest(
+            new TxnRequest.Scan(1, TxnOptions.READ_ONLY, Key.of("{" + key + "}"), new byte[0], 1));
+  }
+
+  private long awaitTimestamp(CompletableFuture<Reply> page) {
+    return ((TxnReply.Page) cluster.awaitReply(page)).snapshotTimestamp();
+  }
+}
