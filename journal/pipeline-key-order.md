@@ -15,5 +15,7 @@ scan.
 ## A commit's record
 
 A model tester pipelined `TXN.COMMIT` and a `TXN.BEGIN READONLY` that read its idempotency key, and got `OK` and nil. The command does not name that key, so it
-was in no queue. It now is if the connection's loop owns the token, as when the transaction began on that connection. Another loop knows only the token, so
-there the two commands have no common key, and `TXN.OUTCOME` is the read that waits. `ExecOutcomeTest` covers the first case.
+was in no queue. It now is if the connection's loop owns the token, as when the transaction began on that connection. Another loop knows only the token, and
+a second model tester got nil there in 10 to 15 of 50 rounds. A read-only `TXN.BEGIN` with keys now waits for every such commit, as for a scan, and delays the new transactions
+behind it. Commands that lock the key need no wait, because the commit holds that lock. Making them wait too would serialize a pool's shared connections.
+`ExecOutcomeTest` covers both cases.

@@ -95,10 +95,13 @@ class ExecOutcomeTest {
     assertThat(resp.simulator.getNowMs() - startMs).isBetween(100L, 350L);
   }
 
-  @Test
-  void snapshotOfARecordFollowsThePipelinedCommitThatWritesIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void snapshotOfARecordFollowsThePipelinedCommitThatWritesIt(int tokenServerId) {
     String holder = other.beginTransaction("GETFORUPDATE a");
-    String token = client.beginTransaction("IDEMPOTENCY {a}id");
+    String token =
+        (tokenServerId == 1 ? client : resp.connect(tokenServerId, 0))
+            .beginTransaction("IDEMPOTENCY {a}id");
     List<CompletableFuture<String>> replies =
         client.sendPipeline("TXN.COMMIT " + token + " ADD a 1", "TXN.BEGIN READONLY GET {a}id");
     resp.simulator.runForMs(120);

@@ -79,6 +79,15 @@ final class JobRunner {
         : job;
   }
 
+  /**
+   * Returns whether {@code job} is a commit whose record's key {@link #addRecordKey} cannot find.
+   */
+  boolean hasUnknownRecordKey(Job job) {
+    return job instanceof Job.Step step
+        && step.step() instanceof TokenMessage.Commit
+        && !service.getTokenTable().hasTransaction(step.token());
+  }
+
   void startJob(JobEntry entry) {
     Consumer<Reply> callback = reply -> onReply.accept(entry, RespValue.encodeReply(reply));
     entry.lockWaitCheck =

@@ -115,6 +115,9 @@ public final class JobScheduler {
   /** The sequence numbers of the {@code TXN.SCAN} commands without a reply, in ascending order. */
   private final LongLinkedOpenHashSet unfinishedScans = new LongLinkedOpenHashSet(0);
 
+  /** Likewise for the commits that may write a record which is in none of {@link #keyQueues}. */
+  private final LongLinkedOpenHashSet unfinishedRemoteCommits = new LongLinkedOpenHashSet(0);
+
   private boolean hasExpiringRecords;
   private long entryCount;
   private int runningPlainCount;
@@ -168,6 +171,8 @@ public final class JobScheduler {
             || (job instanceof Job.Begin begin && begin.options().recordTtlMs() > 0);
     if (entry.isTokenScan()) {
       unfinishedScans.add(entry.sequence);
+    } else if (runner.hasUnknownRecordKey(job)) {
+      unfinishedRemoteCommits.add(entry.sequence);
     }
     entries.add(entry);
     quota.addBufferedBytes(sizeBytes);
@@ -330,9 +335,15 @@ public final class JobScheduler {
 
   /** Lets a {@code TXN.BEGIN} or {@code TXN.EXEC} start once its keys are free. */
   private boolean tryActivate(JobEntry entry) {
-    boolean followsScan =
-        !unfinishedScans.isEmpty() && unfinishedScans.firstLong() < entry.sequence;
-    if (runningPlainCount > 0 || followsScan || !quota.mayActivateJob()) {
+    // A command that locks the record's key waits for the commit at its shard.
+    boolean readsSnapshot =
+        entry.job instanceof Job.Begin begin
+            && begin.options().attemptOptions().readOnly()
+            && !begin.options().firstRead().keys().isEmpty();
+    if (runningPlainCount > 0
+        || followsAny(entry, unfinishedScans)
+        || (readsSnapshot && followsAny(entry, unfinishedRemoteCommits))
+        || !quota.mayActivateJob()) {
       return false;
     }
     waitingEntries.remove();
@@ -345,6 +356,10 @@ public final class JobScheduler {
       markReady(entry);
     }
     return true;
+  }
+
+  private static boolean followsAny(JobEntry entry, LongLinkedOpenHashSet sequences) {
+    return !sequences.isEmpty() && sequences.firstLong() < entry.sequence;
   }
 
   private void handleUnblocked(JobEntry entry) {
@@ -433,6 +448,7 @@ public final class JobScheduler {
         entry.job instanceof Job.Begin || entry.job instanceof Job.Execute ? -1 : 0);
     keyQueues.removeEntry(entry);
     unfinishedScans.remove(entry.sequence);
+    unfinishedRemoteCommits.remove(entry.sequence);
     entry.reply = reply;
     entry.replyBytes = RespValue.estimateHeapBytes(reply);
     heldReplyBytes += entry.replyBytes;

@@ -145,6 +145,10 @@ public final class TokenTable {
     return transaction == null ? null : transaction.getIdempotencyKey();
   }
 
+  public boolean hasTransaction(TxnToken token) {
+    return transactions.containsKey(token);
+  }
+
   public int getOpenCount() {
     return transactions.size();
   }
