@@ -38,13 +38,26 @@ after 1 s, because their sender may then commit behind a partition. `status` and
 | Wait only if a wall clock is before the saved time | A clock can be behind by less than the downtime. |
 | Wait only with the feed on, and otherwise refuse snapshots | Snapshots of both sides must be refused when the times merge, which needs an epoch in every read. |
 
-A server of an earlier build still starts from wall clocks, and the others adopt its time. A lost or old disk has also lost its saved time: if the only
-other server of that quorum is silent, wall clocks decide (`OpenSnapshotBugsTest`). The refusal of snapshots remains for these cases, and for `trust-disk`.
+**Open.** A server of an earlier build still starts from wall clocks, and the others adopt its time (`OpenSnapshotBugsTest`). Its reading equals that of a server that never stopped,
+and two such servers commit without any other. The refusal of snapshots remains for this case, and for `trust-disk`.
 
 A model tester found three faults in the wait. A dead learner counted as a quorum beside a sole voter, or together with the voter of its own zone (`StartupReadingsTest`).
 Leaders kept logging cutoffs with frozen timestamps, so a restore took the wait for downtime, and its TTLs were
 too long by as much. They now log none until the clock is set (`ClockWaitTtlTest`). And a refused `trust-disk` ended the wait too.
 The messages that await the time are now bounded in bytes, since the wait can be long.
+
+## A lost saved time
+
+A lost or old disk has also lost its saved time. If the only other server of its last quorum was silent, wall clocks decided. This was found by reading the fix above.
+
+**Fix.** A server counts itself only if it has a saved time and its replicas prove its disk current (`DiskProof`). Otherwise it waits while it forms a quorum with silent voters.
+Its readings already say whether it waits, so the others do not count it either, and no message changes. `LostSavedTimeTest` fails without this.
+
+Counting only provably empty or old disks was rejected, because after a reboot an old copy looks like the original. The first version also waited for a silent learner,
+and stopped a shard whose three voters were back after a power loss (`checks/bugs/operator/dead_learner_blocks_power_up.py`). Two cases are therefore not covered: a last quorum of the lost
+disk and a learner whose promotion is in no map, and an old disk that recovers all its replicas and restarts again before it has learned the time.
+
+**Cost.** After a power loss of all servers, one missing voter stops all shards instead of its own, until it returns or until `trust-disk`.
 
 ## A timestamp that is far ahead
 
