@@ -11,4 +11,8 @@ before that turn, or that arrived in it, had its 1.6 s in addition.
 
 **Limit.** The error still arrives only after the turn. A process that gets no CPU for 2 s cannot answer within 2 s.
 
+**Open.** A model tester got the reply to a `TXN.EXEC` with `TIMEOUT 50` after 0.9 s, from a server that opened 192 replicas on one CPU. The reply was true.
+No fix was built. Failing the command at once, like a plain one, would not help a command that arrives during the turn, and in one run a later turn was as long.
+`checks/bugs/resp/exec-timeout-at-starting-server.py` is an expected failure.
+
 **Tests.** `StartingServerTest`.
