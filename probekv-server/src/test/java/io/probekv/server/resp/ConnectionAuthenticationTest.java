@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
+import io.probekv.protocol.RequestException;
 import io.probekv.server.resp.codec.RespParser;
 import io.probekv.server.resp.command.ConnectionCommands;
 import io.probekv.server.security.Authenticator;
@@ -106,6 +107,20 @@ final class ConnectionAuthenticationTest {
     authenticateUser("ann");
     sendInput("PING\n".repeat(100) + "*2\r\n$4\r\nECHO\r\n$131072\r\n");
     assertThat(parser.getBufferedBytes()).isGreaterThan(131072);
+  }
+
+  @Test
+  void commandWithAnExtraArgumentChangesNeitherUserNorName() throws IOException {
+    authenticateUser("ann");
+    var client = commands.getClient();
+    String login = "AUTH bob " + Files.readString(root.resolve("users/bob/password")).strip();
+
+    for (String command : List.of(login, "HELLO 3 SETNAME x " + login, "CLIENT SETNAME x")) {
+      parser = new RespParser(authentication::isAuthenticated);
+      assertThatThrownBy(() -> sendInput(command + " extra\n"))
+          .isInstanceOf(RequestException.class);
+      assertThat(commands.getClient()).isSameAs(client);
+    }
   }
 
   private void authenticateUser(String name) throws IOException {

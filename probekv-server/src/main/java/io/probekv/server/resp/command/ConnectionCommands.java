@@ -76,12 +76,12 @@ public final class ConnectionCommands {
           case "PING" ->
               arguments.hasNext() ? new RespValue.BulkString(arguments.readBytes("message")) : PONG;
           case "ECHO" -> new RespValue.BulkString(arguments.readBytes("message"));
-          case "AUTH" ->
-              authenticateUser(
-                      command.arguments().size() > 1 ? arguments.readText("user") : "default",
-                      arguments)
-                  ? RespValue.OK
-                  : WRONG_PASSWORD;
+          case "AUTH" -> {
+            String user = command.arguments().size() > 1 ? arguments.readText("user") : "default";
+            byte[] password = arguments.readBytes("password");
+            arguments.requireEnd();
+            yield authenticateUser(user, password) ? RespValue.OK : WRONG_PASSWORD;
+          }
           case "HELLO" -> executeHello(arguments);
           case "CLIENT" -> executeClient(arguments);
           case "SELECT" -> {
@@ -102,8 +102,8 @@ public final class ConnectionCommands {
     return reply;
   }
 
-  private boolean authenticateUser(String user, ArgumentReader arguments) {
-    Grant granted = authenticator.authenticate(user, arguments.readBytes("password"));
+  private boolean authenticateUser(String user, byte[] password) {
+    Grant granted = authenticator.authenticate(user, password);
     if (granted != null) {
       setGrant(granted);
     }
@@ -123,18 +123,24 @@ public final class ConnectionCommands {
       arguments.skipRemaining();
       return new RespValue.SimpleError("NOPROTO protocol version " + version + " is not 2 or 3");
     }
-    boolean passwordAccepted = true;
-    while (arguments.hasNext() && passwordAccepted) {
+    String user = "";
+    byte[] password = null;
+    String name = clientName;
+    while (arguments.hasNext()) {
       switch (arguments.readKeyword("option")) {
-        case "AUTH" -> passwordAccepted = authenticateUser(arguments.readText("user"), arguments);
-        case "SETNAME" -> setClientName(arguments.readText("name"));
+        case "AUTH" -> {
+          user = arguments.readText("user");
+          password = arguments.readBytes("password");
+        }
+        case "SETNAME" -> name = arguments.readText("name");
         default -> throw arguments.createUnexpectedArgumentError();
       }
     }
-    arguments.skipRemaining();
+    boolean passwordAccepted = password == null || authenticateUser(user, password);
     if (!passwordAccepted || client == null) {
       return passwordAccepted ? NOT_AUTHENTICATED : WRONG_PASSWORD;
     }
+    setClientName(name);
     resp3 = version == 3;
     return new RespValue.Aggregate(
         List.of(
@@ -160,7 +166,9 @@ public final class ConnectionCommands {
       case "ID" -> new RespValue.Int64(connectionId);
       case "GETNAME" -> clientName.isEmpty() ? RespValue.NULL : encodeText(clientName);
       case "SETNAME" -> {
-        setClientName(arguments.readText("name"));
+        String name = arguments.readText("name");
+        arguments.requireEnd();
+        setClientName(name);
         yield RespValue.OK;
       }
       case "SETINFO" -> {
