@@ -47,6 +47,6 @@ public final class ClientTls {
     parameters.setProtocols(new String[] {PROTOCOL});
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
     engine.setSSLParameters(parameters);
-    return new SslHandler(engine);
+    return new TlsHandler(engine);
   }
 }

@@ -16,6 +16,7 @@ import io.probekv.server.loop.Sockets;
 import io.probekv.server.security.Role;
 import io.probekv.transport.Addresses;
 import io.probekv.transport.FrameDecoder;
+import io.probekv.transport.TlsHandler;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -82,7 +83,8 @@ final class PeerDialer {
       return;
     }
     SslHandler tls =
-        sslContext.newHandler(channel.alloc(), address.getHostString(), address.getPort());
+        new TlsHandler(
+            sslContext.newEngine(channel.alloc(), address.getHostString(), address.getPort()));
     ChannelHandler errorHandler =
         new ChannelInboundHandlerAdapter() {
           @Override

@@ -92,7 +92,7 @@ final class ReplyWriter {
               } else if (unsentBytes == 0 && output != null) {
                 channel.eventLoop().execute(this::flushReplies);
               }
-              if (freedCapacityBytes > 0) {
+              if (freedCapacityBytes > 0 || unsentBytes == 0) {
                 onChunkSent.run();
               }
             });

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
@@ -174,7 +173,11 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     if (inputEnded && scheduler.isIdle()) {
       scheduler.close();
       writer.writeOutput();
-      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      // A close inside the flush could not send the closing alert of TLS.
+      channel
+          .writeAndFlush(Unpooled.EMPTY_BUFFER)
+          .addListener(
+              sent -> context.getLoop().execute(() -> ChannelErrors.closeChannel(channel)));
       startWriteTimer();
     } else {
       boolean isReading = unparsedInput.isEmpty() || mayReadAhead();

@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.probekv.protocol.Printable;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.transport.ConnectionOptions;
+import io.probekv.transport.TlsHandler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -134,7 +135,9 @@ public final class Authenticator {
   /** Makes an accepted connection use TLS, if the server does. */
   public void secureChannel(Channel channel) {
     if (watcher != null) {
-      channel.pipeline().addFirst(getCredentials().acceptContext().newHandler(channel.alloc()));
+      channel
+          .pipeline()
+          .addFirst(new TlsHandler(getCredentials().acceptContext().newEngine(channel.alloc())));
     }
   }
 
