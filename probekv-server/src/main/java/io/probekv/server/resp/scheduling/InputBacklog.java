@@ -25,8 +25,11 @@ public final class InputBacklog {
 
   private long bytesSinceNextStart;
 
-  /** Whether every read since a pause or back pressure has filled its buffer. */
-  private boolean isDraining;
+  /**
+   * While every read since a pause or back pressure has filled its buffer, the time by which the
+   * next read follows unless the socket is empty.
+   */
+  private long drainEndMs = Long.MIN_VALUE;
 
   /** {@code getPauseUnreadMs} returns how long pauses may have delayed the input of a read now. */
   public InputBacklog(LongSupplier getPauseUnreadMs) {
@@ -55,10 +58,11 @@ public final class InputBacklog {
 
   /** Records a read of the socket, after its input has been passed to {@link #recordInput}. */
   public void recordRead(long nowMs, boolean isBufferFull) {
-    isDraining = isBufferFull && (getPauseUnreadMs.getAsLong() > 0 || isActive(nowMs));
+    boolean isDraining = isBufferFull && (getPauseUnreadMs.getAsLong() > 0 || isActive(nowMs));
+    drainEndMs = isDraining ? nowMs + BACKLOG_READ_MS : Long.MIN_VALUE;
   }
 
   private boolean isActive(long nowMs) {
-    return isDraining || nowMs - getPauseUnreadMs.getAsLong() < endMs;
+    return nowMs - getPauseUnreadMs.getAsLong() < Math.max(endMs, drainEndMs);
   }
 }

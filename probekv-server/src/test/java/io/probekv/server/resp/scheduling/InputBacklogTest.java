@@ -41,6 +41,16 @@ class InputBacklogTest {
   }
 
   @Test
+  void fullReadThatEmptiedTheSocketDatesNoLaterInput() {
+    pauseUnreadMs = 900;
+    backlog.recordInput(1_000, 2_048, false);
+    backlog.recordRead(1_000, true);
+    pauseUnreadMs = 0;
+
+    assertThat(backlog.getUnreadMs(7_000)).isZero();
+  }
+
+  @Test
   void inputOfAPauseStaysOldUntilTheSocketIsEmpty() {
     for (int nowMs = 0; nowMs <= 3_000; nowMs += 100) {
       pauseUnreadMs = nowMs < 1_000 ? 5_000 + nowMs : 0;
