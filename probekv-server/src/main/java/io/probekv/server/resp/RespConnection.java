@@ -134,6 +134,11 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     inputBacklog.recordRead(nowMs, !input.isWritable());
   }
 
+  /** Records that the socket was not read for the last {@code delayMs}. */
+  void recordReadDelay(long delayMs) {
+    inputBacklog.recordReadDelay(context.getLoop().getMonotonicMs(), delayMs);
+  }
+
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext unused) {
     if (channel.isWritable()) {

@@ -15,11 +15,13 @@ public final class RespPipeline {
   private final LoopContext context;
   private final RespService service;
   private final StartGate startGate = new StartGate();
+  private final HandshakePacer handshakePacer;
   private @Nullable Node node;
 
   public RespPipeline(LoopContext context) {
     this.context = context;
     ServerLoop loop = context.getLoop();
+    handshakePacer = new HandshakePacer(loop.getEventLoop());
     this.service =
         new RespService(
             loop,
@@ -31,7 +33,9 @@ public final class RespPipeline {
 
   /** Makes an accepted connection, which is registered with this loop, serve RESP. */
   public void install(ChannelPipeline pipeline) {
-    pipeline.addLast(new RespConnection(context, service, pipeline.channel()));
+    RespConnection connection = new RespConnection(context, service, pipeline.channel());
+    handshakePacer.addConnection(pipeline, connection::recordReadDelay);
+    pipeline.addLast(connection);
   }
 
   /**

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +62,31 @@ final class TlsChannelTest {
     }
 
     assertThat(reportedUnsentBytes).endsWith(0L);
+  }
+
+  @Test
+  void handshakesRunInSeparateBatchesOldestFirstAndReportTheirDelay() {
+    EmbeddedChannel loopChannel = new EmbeddedChannel();
+    loopChannel.freezeTime();
+    HandshakePacer pacer = new HandshakePacer(loopChannel.eventLoop());
+    EmbeddedChannel older = createServer();
+    EmbeddedChannel newer = createServer();
+    List<Long> readDelaysMs = new ArrayList<>();
+    pacer.addConnection(older.pipeline(), delayMs -> {});
+    pacer.addConnection(newer.pipeline(), readDelaysMs::add);
+    transferRecords(createClient(), newer);
+    transferRecords(createClient(), older);
+
+    loopChannel.runScheduledPendingTasks();
+    assertThat(older.outboundMessages()).isNotEmpty();
+    assertThat(newer.outboundMessages()).isEmpty();
+    assertThat(newer.config().isAutoRead()).isFalse();
+
+    loopChannel.advanceTimeBy(300, TimeUnit.MILLISECONDS);
+    loopChannel.runScheduledPendingTasks();
+    assertThat(newer.outboundMessages()).isNotEmpty();
+    assertThat(newer.config().isAutoRead()).isTrue();
+    assertThat(readDelaysMs).containsExactly(300L);
   }
 
   private static void writeLargeReply(ReplyWriter writer) {

@@ -10,6 +10,9 @@ public final class InputBacklog {
   /** How long the loop may need to read that input once the back pressure has ended. */
   private static final long BACKLOG_READ_MS = 1_000;
 
+  /** A shorter delay is ignored, like a short turn of the loop. */
+  private static final long MIN_READ_DELAY_MS = 50;
+
   private static final long STILL_BLOCKED = Long.MAX_VALUE;
 
   private final LongSupplier getPauseUnreadMs;
@@ -48,6 +51,14 @@ public final class InputBacklog {
       endMs = STILL_BLOCKED;
     } else if (endMs == STILL_BLOCKED) {
       endMs = nowMs + BACKLOG_READ_MS;
+    }
+  }
+
+  /** Records that further input had to wait for the {@code delayMs} before {@code nowMs}. */
+  public void recordReadDelay(long nowMs, long delayMs) {
+    if (delayMs >= MIN_READ_DELAY_MS) {
+      recordInput(nowMs - delayMs, 0, true);
+      recordInput(nowMs, 0, false);
     }
   }
 

@@ -32,6 +32,17 @@ class InputBacklogTest {
   }
 
   @Test
+  void inputBehindADelayedHandshakeDatesFromTheStartOfTheDelay() {
+    backlog.recordReadDelay(1_000, 1);
+    assertThat(backlog.getUnreadMs(1_500)).isZero();
+
+    backlog.recordReadDelay(6_000, 4_000);
+
+    assertThat(backlog.getUnreadMs(6_100)).isEqualTo(4_100);
+    assertThat(backlog.getUnreadMs(7_000)).isZero();
+  }
+
+  @Test
   void ageOfAContinuousBulkLoadIsBounded() {
     for (int nowMs = 0; nowMs <= 100_000; nowMs += 100) {
       backlog.recordInput(nowMs, 1 << 20, true);
