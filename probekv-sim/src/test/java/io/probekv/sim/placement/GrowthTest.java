@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.Node;
 import io.probekv.core.placement.map.InitialMap;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ClusterMap;
@@ -211,6 +212,58 @@ class GrowthTest {
                 .getSimulator()
                 .tryRunUntil(60_000, () -> cluster.getMap().shards().get(0).replicas().size() == 3))
         .isTrue();
+  }
+
+  @Test
+  void childIsLostWithItsOnlyReplicaBeforeAnyMapHasIt() {
+    SimCluster cluster = SimCluster.startCluster(1, new SimCluster.Settings(1, 1));
+    Simulator simulator = cluster.getSimulator();
+    SimServer first = cluster.getServer(1);
+    List<Envelope> moves = new ArrayList<>();
+    Runnable allowMove =
+        cluster
+            .getNetwork()
+            .withholdMessages(
+                moves,
+                sent ->
+                    sent.message() instanceof PlacementMessage.Reconfigure change
+                        && change.groupId() == 1);
+    cluster
+        .getNetwork()
+        .addFilter(sent -> !(sent.message() instanceof PlacementMessage.SplitShard));
+    SimServer second = joinServer(cluster, "b");
+    simulator.runUntil("the shard's move", 60_000, () -> !moves.isEmpty());
+    Runnable allowPlacement =
+        cluster
+            .getNetwork()
+            .addFilter(
+                sent ->
+                    sent.to() != 2
+                        || !(sent.message() instanceof PlacementMessage
+                            || (sent.message() instanceof RaftMessage raft
+                                && raft.groupId() != 1)));
+    first.getNode(1).handleMessage(1, new PlacementMessage.SplitShard(1, Key.SLOT_COUNT / 2, 2));
+    simulator.runUntil("the split", 1000, () -> first.findShard(2) != null);
+    allowMove.run();
+    first.getNode(1).handleMessage(1, moves.get(0).message());
+    simulator.runUntil("the snapshot", 5000, () -> second.findShard(1) != null);
+    first.kill();
+    first.getDisk().wipe();
+    first.setStartMap(second.getMap());
+    simulator.runForMs(1000);
+    allowPlacement.run();
+    List.of(0, 1, 2).forEach(cluster.getRaftInvariants()::forgetCommits);
+    first.start();
+    simulator.runForMs(10_000);
+    cluster.awaitReply(
+        first.openConnection(0).sendRequest(new ClusterRequest.AcceptLoss(List.of(1))));
+    simulator.runForMs(30_000);
+
+    assertThat(cluster.findLeaderStatus(1)).isNotNull();
+    assertThat(cluster.getMap().shards())
+        .as("expected failure: the map has no child, although the parent lacks its slots")
+        .hasSize(1);
+    assertThat(cluster.getLeader(1).getShard(1).getEndSlot()).isEqualTo(Key.SLOT_COUNT / 2);
   }
 
   /** The sync counter survives, and has a later sequence than the image. */
