@@ -42,3 +42,13 @@ credits of an earlier epoch; an uncovered debit still takes them. A cluster of 4
 **Remaining.** Moves before `upgrade finalize`, and those that 486420a9 made, have no epochs, so their loss counts as before. The rule relies on each accepted loss starting an unused epoch.
 
 **Tests.** `StripeLossTest`, `UpgradedStripeLossTest`, `StripeRollbackTest`, `MovedSumFormatTest`, `ShardDataTest.readHasEachEpochsCreditsOfItsTimestampWhenTheyApplyOutOfOrder`.
+
+## A repeated epoch hid new credits
+
+**Found by** a model tester, as a regression of this fix. A second `accept-loss` resumed from a disk that had missed the first. After 960 payments the merchant had 1.
+
+**Cause.** The new epoch followed the accepting replica's own term, so epoch 1 started twice. The home value's sum for that epoch then hid the new credits. Terms repeated too, with different entries.
+
+**Fix.** The epoch also follows the term of the map's entry. It can still repeat if the accepting server's map is as old as that disk.
+
+**Test.** `StripeLossTest.secondLossFromADiskThatMissedTheFirstStartsANewEpoch`.

@@ -2,9 +2,11 @@ package io.probekv.sim.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Write;
 import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.disk.SimDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +93,24 @@ final class StripeLossTest extends StripeLossFixture {
     loseStripeShardExcept(stopStripeFollower());
 
     assertThat(readBothKeys().get(1)).isEqualTo("10");
+  }
+
+  @Test
+  void secondLossFromADiskThatMissedTheFirstStartsANewEpoch() {
+    commitFiveStripeCredits();
+    SimServer survivor = stopStripeFollower();
+    SimDisk.Image image = survivor.getDisk().copyImage();
+    loseStripeShardExcept(survivor);
+    commitCredits(3);
+    moveCredits("put");
+    survivor.cutPower();
+    survivor.getDisk().restoreImage(image);
+
+    loseStripeShardExcept(survivor);
+    commitCredits(2);
+
+    assertThat(readBothKeys().get(1)).isEqualTo("6");
+    assertThat(LossEpochs.getEpoch(cluster.findLeaderStatus(1).term())).isEqualTo(2);
   }
 
   @ParameterizedTest

@@ -16,6 +16,7 @@ import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.core.replication.stream.LogReceiver;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.PossibleLosses;
+import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage;
@@ -182,7 +183,10 @@ public final class Recovery {
     lossResumeMs = context.getNowMs() + context.getLossDelayMs();
     // A child that is forked again starts in this epoch, which must follow those of its first fork.
     long term = Math.max(hardStateStore.getTerm(), context.listener.findMaxDescendantTerm(groupId));
-    transitions.observeTerm(term + LossEpochs.TERM_COUNT);
+    // The surviving disks may have missed an earlier loss, whose epoch must not repeat.
+    ShardInfo mapped = context.listener.findKnownGroup(groupId);
+    transitions.observeTerm(
+        Math.max(term, mapped == null ? 0 : mapped.term()) + LossEpochs.TERM_COUNT);
     return true;
   }
 
