@@ -410,3 +410,28 @@ servers run unpaused. No assertion or limit changed, and `RAFT_QUORUM_LOSS` seed
 was wrong** to require that server 1 wins an election whose timeouts are random (`Elector` prefers the lower id only when two
 pre-votes overlap). Only the set-up repeats, at most 5 times and before the fault, so the first verdict is final; but `leader_id != 1`
 also repeats it for a shard with no leader, which failed the old script and should still fail. The author then made that case fail again.
+
+## From `486420a9` to `4325a9e9`, and `486420a9` itself
+
+**Model-labelled verdicts, by a model that wrote none of the changes other than the restorations.** No third model checked those, which only add cases.
+"Ran" means on `0f3c11ae`. No script of `checks/` and no process test was run.
+
+| Test | Verdict | Evidence | Note |
+|---|---|---|---|
+| `StaggeredRestartTest` in `d579a221` | **Weaker, and restored**; three old cases are obsolete | Ran old and new | The added second removed the stop before any saved time from all 13 cases, of which 10 still pass. The snapshot cases now run both ways. The other three fail because a server without a saved time now also awaits its shard's third voter, which [costs availability](../docs/replication.md#restarts-and-lost-disks). A new case requires that wait and the later time. |
+| `OpenClockBugsTest`, deleted in `4107be5f` | **Weaker, and restored**; obsolete | Ran | `DeadlineSkewTest` scripts the bug, but no test ran seed 300031011197 any more. It is in `failed-seeds.csv` now, and passes at both cluster versions. Its schedule may have changed. |
+| `OpenStripeBugsTest`, deleted in `84fc2f52` | As strict for the bug; **its control is restored** | Ran old and new | The old fixture required a credit sum of 0 after a funding, and the stripe now keeps the 5 credits of its lost epoch. The replacement omitted the control row and the survivor's start. `lostSecondFundingLosesNoCredit` has both old rows, and requires 10. |
+| `ImplicitWindowTest` in `f266479f` | As strict; the old set-up is obsolete | Ran old and new | The old schedule now returns the stored outcome. A new case requires that, and one payment. |
+| `OpenCommitBugsTest`, deleted in `84fc2f52` | Stricter; obsolete | Ran old and new | The old case gets the right balance of 5. `StripeLossTest` requires it, also for a merge, a debit and a put. |
+| `OpenSnapshotBugsTest`, `StartupReadingsTest` in `63c99c5b` | As strict; the wiped disk's case is obsolete | Ran new | `LostSavedTimeTest` requires the right order after a wipe, and has the control. The expected failure now shows a server of an earlier build. |
+| `AcceptLossTest`, `ShardDataTest`, `UnfinalizedStripeTest` in `84fc2f52` | As strict, for a new format | Ran new | Each value is still exact. |
+| `SchemaTest`, `AttemptFaults`, `AttemptCoverage` in `84fc2f52` | Two more named exemptions; otherwise as strict | Read | Both belong to the physical writes of stripes, and `StripedCounterTest` requires that a client cannot send them. The faults also target the new write. |
+| `LargeWaitTest` in `6147717d` | Stricter in its pause, for a renewed notice | Ran new | The coordinator pauses for 1,600 ms instead of 950, and renews its notice after 800 ms. The leader's case and the assertion are the same. |
+| `SimLoop`, `SimNetwork` in `754f6b48` | As strict | Read | They model the new notice. It has no delay or loss on an open link, so no seed tests a late one. |
+| `ExecOutcomeTest`, `QuorumLossTest` | Stricter | Ran new | The old cases remain, beside new ones. |
+| `GrowthTest` in `3e39aa90` | Stricter | Read | It has a third row, with a growth record. |
+| `RestoreProcessTest` in `05f98893` | As strict; the old assertion is obsolete | Read | A refused resumption must replace the run id, and change no other key. |
+| `replay_checker.py` in `5986f5d9` | As strict; the old rule is obsolete | Read | It required no write for a plain `DEL` of an absent key, and now requires the write. It therefore rejects such a history of an earlier build. |
+| `growth-record-blocks-accept-loss.py` in `0cd7aaf9` | A narrower requirement; the old script contradicted a documented rule | Read | It required that `accept-loss` alone resumes, which the record must prevent. It deletes the record only if the messages name it, and still requires the old keys. `expected-failures.txt` no longer exempts it. |
+| `stale-counter-after-trust-disk.py` in `486420a9` | Stricter | Read | A shard without a leader fails the set-up again. |
+| `expected-failures.txt` | Stricter | Read | Seven exemptions are gone. The new one, `exec-timeout-at-starting-server`, is an open bug. |

@@ -97,6 +97,18 @@ final class ImplicitWindowTest extends TwoShardFixture {
   }
 
   @Test
+  void repeatWithALaterAgeGetsItsOutcomeWhileItsAccountIsLocked() {
+    assertThat(sendAttempt(coordinator, 0, false, 120_000)).isEqualTo(OK);
+    long callerAge = ((Reply.Failure) sendAttempt(coordinator, 0, true, 120_000)).age() | 1;
+    var holder = beginTransaction(observer);
+    awaitValues(holder.readForUpdate(firstKey));
+
+    assertThat(sendAttempt(coordinator, callerAge, true, 120_000)).isEqualTo(OK);
+    assertThat(cluster.awaitReply(holder.commit(createAdd(firstKey, 0)))).isEqualTo(OK);
+    assertThat(readBothKeys()).containsExactly("1", null);
+  }
+
+  @Test
   void blockedRepeatWithoutARecordTtlGetsItsOutcome() {
     assertThat(sendAttempt(coordinator, 0, true, 0)).isEqualTo(OK);
     awaitValues(beginTransaction(observer).readForUpdate(firstKey));

@@ -35,8 +35,13 @@ final class StaggeredRestartTest extends TwoShardFixture {
 
   StaggeredRestartTest() {
     super(NodeSettings.DEFAULT);
-    // A server that stops before it has saved any time stands for no quorum.
-    simulator.runForMs(1000);
+  }
+
+  /** A server that stops before it has saved any time counts toward no quorum. */
+  private void stopEarlyServersAndCommit(boolean hasSavedTime) {
+    if (hasSavedTime) {
+      simulator.runForMs(1000);
+    }
     earlyServers.forEach(SimServer::kill);
     simulator.runForMs(25_000);
     commitWrite(getLeader(1), createAdd(firstKey, 1));
@@ -44,10 +49,14 @@ final class StaggeredRestartTest extends TwoShardFixture {
 
   @ParameterizedTest
   @CsvSource({
-    "0, false", "-10000, false", "-3600000, false",
-    "0, true", "-10000, true", "-3600000, true"
+    "0, false, true", "-10000, false, true", "-3600000, false, true",
+    "0, true, true", "-10000, true, true", "-3600000, true, true",
+    "0, false, false", "-10000, false, false", "-3600000, false, false",
+    "0, true, false", "-10000, true, false", "-3600000, true, false"
   })
-  void snapshotOfServersThatRestartAloneOmitsNoEarlierCommit(long skewMs, boolean isPartitioned) {
+  void snapshotOfServersThatRestartAloneOmitsNoEarlierCommit(
+      long skewMs, boolean isPartitioned, boolean hasSavedTime) {
+    stopEarlyServersAndCommit(hasSavedTime);
     if (isPartitioned) {
       network.partitionServers(listIds(earlyServers), listIds(lateServers));
     } else {
@@ -75,6 +84,7 @@ final class StaggeredRestartTest extends TwoShardFixture {
   @ParameterizedTest
   @ValueSource(longs = {0, -10_000, -HOUR_MS})
   void commitsResumeAtALaterTimeOnceAServerOfEveryQuorumHasAnswered(long skewMs) {
+    stopEarlyServersAndCommit(/* hasSavedTime= */ true);
     long earlierMicros = readClusterTime(getLeader(1));
     lateServers.forEach(SimServer::kill);
     startServers(earlyServers.subList(0, 2), skewMs);
@@ -89,8 +99,27 @@ final class StaggeredRestartTest extends TwoShardFixture {
     commitWrite(coordinator, createAdd(secondKey, 1));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, -10_000, -HOUR_MS})
+  void serversWithoutASavedTimeWaitForTheThirdVoterOfTheirShard(long skewMs) {
+    stopEarlyServersAndCommit(/* hasSavedTime= */ false);
+    long earlierMicros = readClusterTime(getLeader(1));
+    lateServers.forEach(SimServer::kill);
+    startServers(earlyServers.subList(0, 2), skewMs);
+    startServers(lateServers.subList(0, 2), skewMs);
+    assertThat(coordinator.getNode(0).describeClockWait())
+        .contains(List.of(observer.getId()).toString());
+
+    startServers(List.of(observer), skewMs);
+
+    assertThat(coordinator.getNode(0).describeClockWait()).isEmpty();
+    assertThat(readClusterTime(coordinator)).isGreaterThan(earlierMicros);
+    commitWrite(coordinator, createAdd(secondKey, 1));
+  }
+
   @Test
   void serverWithAnOutdatedMapWaitsForTheReplicasThatOthersKnow() {
+    stopEarlyServersAndCommit(/* hasSavedTime= */ true);
     lateServers.forEach(SimServer::kill);
     ClusterMap map = coordinator.getMap();
     ShardInfo shard = map.shards().get(0);
@@ -113,6 +142,7 @@ final class StaggeredRestartTest extends TwoShardFixture {
 
   @Test
   void trustDiskEndsTheWaitOfAllServers() {
+    stopEarlyServersAndCommit(/* hasSavedTime= */ true);
     lateServers.forEach(SimServer::kill);
     startServers(earlyServers, 0);
     assertThat(observer.getNode(0).describeClockWait()).isNotEmpty();
@@ -125,6 +155,7 @@ final class StaggeredRestartTest extends TwoShardFixture {
 
   @Test
   void refusedTrustDiskDoesNotEndTheWait() {
+    stopEarlyServersAndCommit(/* hasSavedTime= */ true);
     lateServers.forEach(SimServer::kill);
     observer.getDisk().wipe();
     startServers(List.of(coordinator, observer), 0);
@@ -137,6 +168,7 @@ final class StaggeredRestartTest extends TwoShardFixture {
 
   @Test
   void messagesThatAwaitTheTimeAreBoundedInBytes() {
+    stopEarlyServersAndCommit(/* hasSavedTime= */ true);
     lateServers.forEach(SimServer::kill);
     startServers(earlyServers, 0);
     List<Key> keys = Collections.nCopies(1000, Key.of("{" + secondKey + "}" + "k".repeat(4000)));

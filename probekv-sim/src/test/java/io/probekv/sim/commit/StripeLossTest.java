@@ -160,6 +160,27 @@ final class StripeLossTest extends StripeLossFixture {
     assertThat(readBothKeys().get(1)).isEqualTo("10");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostSecondFundingLosesNoCredit(boolean hasStripeLoss) {
+    commitFiveStripeCredits();
+    SimServer survivor = stopStripeFollower();
+    commitCredits(3);
+    moveCredits("funding");
+    if (hasStripeLoss) {
+      loseStripeShardExcept(survivor);
+    }
+    commitCredits(2);
+    survivor.start();
+    observer.kill();
+    restripeSecondKey(1, 1);
+    assertThat(readStripe().getUnmovedSum(hasStripeLoss ? 1 : 0)).isZero();
+
+    loseHomeShardExceptObserver();
+
+    assertThat(readBothKeys().get(1)).isEqualTo("10");
+  }
+
   @Test
   void stripeWithoutAnyCopyKeepsTheCreditsOfItsNextEpoch() {
     commitFiveStripeCredits();
