@@ -312,13 +312,23 @@ final class RecoveryPoll {
   }
 
   /**
-   * Returns the newest voters if {@code copy} has missed so many changes that they and its server
-   * are no quorum of its membership. Otherwise the list is empty.
+   * Returns the newest voters if {@code copy} has missed so many changes that they and the holders
+   * of its log are no quorum of its membership. Otherwise the list is empty. Every holder counts,
+   * because a catch-up changes which of them is the best copy.
    */
   List<Integer> listReplacementVoters(Copy copy) {
     Membership newest = getNewestMembership();
     Set<Integer> serverIds = new TreeSet<>(newest.voters());
     serverIds.add(copy.serverId());
+    replies.forEach(
+        (serverId, reply) -> {
+          if (reply.hasState() && reply.lastPosition().equals(copy.position())) {
+            serverIds.add(serverId);
+          }
+        });
+    if (appliedState.isComplete() && log.getLastPosition().equals(copy.position())) {
+      serverIds.add(context.serverId);
+    }
     return copy.membership().index() > 0
             && newest.index() > copy.membership().index()
             && !copy.membership().containsQuorum(serverIds)
