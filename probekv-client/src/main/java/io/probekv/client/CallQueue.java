@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  *
  * <p>A backlog alone refuses nothing, since it may be one large batch. Its wait is limited only in
  * <em>overload</em>: while calls fail for lack of capacity anyway, or when it does not stop
- * growing. See journal/call-queue.md.
+ * growing. See journal/decisions/call-queue.md.
  */
 final class CallQueue {
   /** A queued call. The loop invokes exactly one of the two actions. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt's lock requests that go straight to their shard's leader, and their grants that its
- * coordinator has not heard of. See journal/direct-lock-steps.md.
+ * coordinator has not heard of. See journal/decisions/direct-lock-steps.md.
  */
 final class DirectLocks {
   /** The coordinator sees no direct request, so they must not outlast its idle timeout. */

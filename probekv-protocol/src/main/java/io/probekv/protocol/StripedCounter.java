@@ -84,7 +84,7 @@ public record StripedCounter(long homeValue, int stripeCount, long movedSum, Epo
 
   /**
    * Returns the counter's value, given all its {@code stripes}. Each credit counts once, whichever
-   * shards have lost its move. See journal/merge-loses-stripe-credits.md.
+   * shards have lost its move. See journal/bugs/merge-loses-stripe-credits.md.
    */
   public long computeValue(List<StripeValue> stripes) {
     return mergeStripes(stripes).homeValue;

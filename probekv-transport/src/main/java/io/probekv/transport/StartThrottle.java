@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Refuses in the client the transactions that an overloaded coordinator would refuse to start. A
  * refusal costs the server two packets, so at many times its capacity it would do little else. See
- * journal/congestion.md.
+ * journal/decisions/congestion.md.
  */
 public final class StartThrottle {
   /** The coordinator gets this many starts for each that it accepts, so that the rate can rise. */

@@ -98,7 +98,7 @@ public final class RespPool implements AutoCloseable {
 
   /**
    * Runs {@code attempt} with the Java client's retry policy and budget. Without a budget, the
-   * retries of refused transactions sustain an overload; see journal/resp-overload.md.
+   * retries of refused transactions sustain an overload; see journal/decisions/resp-overload.md.
    */
   <T> CompletableFuture<T> runWithRetries(
       Target.Options options, Function<RespConnection, CompletableFuture<T>> attempt) {

@@ -40,7 +40,7 @@ final class TargetOptions {
   int sharedConnectionCount = 8;
 
   // Models an application with an ordinary connection pool. No reply waits for another payment's,
-  // but it is off because it takes more system calls. See journal/bench-resp-driver.md.
+  // but it is off because it takes more system calls. See journal/decisions/bench-resp-driver.md.
   @Option(
       names = "--resp-no-chaining",
       description = "Give every transaction a pooled connection of its own.")

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Limits one coordinator's open transactions of a label while most of them wait long for locks.
  * They reach the overloaded keys holding other locks, so the label predicts that at their start.
- * Transactions without a label are not limited. See journal/contention-admission.md.
+ * Transactions without a label are not limited. See journal/decisions/contention-admission.md.
  */
 public final class LabelLimits {
   private static final long ADAPTATION_INTERVAL_MS = 250;

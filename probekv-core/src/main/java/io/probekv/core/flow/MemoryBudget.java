@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * One loop's view of the bytes that its server holds for requests, locks, log entries and replies.
  *
  * <p>A charge never fails, because the bytes already exist. New work asks {@link #hasRoomFor}
- * first, and the more it holds, the sooner it is refused. See journal/memory-budget.md.
+ * first, and the more it holds, the sooner it is refused. See journal/decisions/memory-budget.md.
  */
 public final class MemoryBudget {
   /** For an environment that does not model memory. */

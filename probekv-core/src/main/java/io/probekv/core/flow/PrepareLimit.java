@@ -4,7 +4,7 @@ package io.probekv.core.flow;
  * Limits one coordinator's unanswered prepares to one shard while that shard's loop is overloaded.
  * Hundreds of coordinators can overload it although each sends little, and its reports then come
  * too late to control a rate. A count needs no report. The excess is refused, never queued, since
- * it may hold locks. See journal/load-control.md.
+ * it may hold locks. See journal/decisions/load-control.md.
  */
 public final class PrepareLimit {
   /** The limit is lifted after this long without a report of overload. */

@@ -13,7 +13,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
  *
  * <p>A charge never fails, so the first question about a delay is never postponed. Charges beyond
  * the budget become a backoff, which every repetition adds to its interval. See
- * journal/congestion.md.
+ * journal/decisions/congestion.md.
  */
 public final class RepairBudget {
   /** For an environment without a network. */

@@ -2,7 +2,7 @@ package io.probekv.core.flow;
 
 /**
  * One coordinator's token bucket for starts. Its rate falls with the square of its own loop's
- * queueing delay, so that loop settles at a short delay. See journal/admission.md.
+ * queueing delay, so that loop settles at a short delay. See journal/decisions/admission.md.
  */
 public final class StartRateLimiter {
   /** Bounds the starts in one turn. */

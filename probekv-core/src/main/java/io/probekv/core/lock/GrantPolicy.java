@@ -11,7 +11,7 @@ import java.util.Objects;
  * Every rule that decides which request for a contended lock goes next. A queue has its upgrades
  * first and is otherwise sorted by {@linkplain AgeInheritance effective age}, so all queues agree
  * on their order. Five rules pass its head: blockers first, windows, convoys, floor batches and
- * cycles. journal/grant-order.md has their gains.
+ * cycles. journal/decisions/grant-order.md has their gains.
  *
  * <p>Whatever the ages, a lock's earliest waiter is passed by a bounded number of handovers, and
  * its head by two generations of younger holders, and by the adds of one {@link ReaderWindow}.

@@ -3,7 +3,8 @@ package io.probekv.core.lock;
 /**
  * Divides a contended counter's time between its readers and its adds. A <em>window</em> lasts from
  * when a reader blocks the adds until they continue. The adds then pass all readers for three times
- * as long, so a backlog of readers delays each add by one window. See journal/commit-attempts.md.
+ * as long, so a backlog of readers delays each add by one window. See
+ * journal/decisions/commit-attempts.md.
  */
 final class ReaderWindow {
   private static final int OPEN_FACTOR = 3;

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  *
  * <p>A starting server takes the time of a running one. Wall clocks only set the time of a cluster
  * whose servers all start together, and never below the times in {@link StartupReadings}. Loop 0
- * does the exchanges. See journal/shard-time.md.
+ * does the exchanges. See journal/decisions/shard-time.md.
  */
 final class ClusterClock {
   private static final long TICK_MS = 100;

@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
 /**
  * The recent readings of the other servers whose clocks are not set. Every commit is on a quorum of
  * a shard, so their saved times bound all timestamps once they intersect each such quorum. See
- * journal/time-goes-back-after-restart.md.
+ * journal/bugs/time-goes-back-after-restart.md.
  *
  * <p>A server whose own saved time may be lost or old does not count itself. It then waits, and its
  * readings say so, if it forms a quorum with silent voters.

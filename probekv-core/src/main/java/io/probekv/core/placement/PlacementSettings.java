@@ -1,8 +1,8 @@
 package io.probekv.core.placement;
 
 /**
- * When and how quickly the placement leader acts. See journal/placement-planner.md for the
- * defaults.
+ * When and how quickly the placement leader acts. See journal/decisions/placement-planner.md for
+ * the defaults.
  *
  * @param rebuildDelayMs how long a server is down before its replicas are rebuilt elsewhere. It
  *     should exceed the duration of a restart, which is much cheaper than a rebuild.

@@ -370,7 +370,7 @@ public final class Shard implements StateMachine {
 
   /**
    * Servers that started while this shard was down may have had an earlier time than its commits.
-   * Their snapshots would omit those. See journal/time-goes-back-after-restart.md.
+   * Their snapshots would omit those. See journal/bugs/time-goes-back-after-restart.md.
    */
   private void recordRejoin() {
     if (!hasRejoinedGroup) {

@@ -5,7 +5,8 @@ import io.probekv.protocol.StripedCounter;
 /**
  * When a counter is striped. A read of a striped counter takes more round trips than that of a
  * plain key, so stripes are used only while reads are too rare to set the counter's p99. Each limit
- * on reads is twice as high for a counter that is already striped. See journal/striped-counters.md.
+ * on reads is twice as high for a counter that is already striped. See
+ * journal/decisions/striped-counters.md.
  *
  * @param periodMs how often a home leader reviews its counters
  * @param maxStripeCount 0 disables striping, and merges the existing stripes

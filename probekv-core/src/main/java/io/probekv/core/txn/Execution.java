@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * <p>If the record expires, the attempt has a deadline, which another server's clock cannot judge.
  * It then locks the key first, and checks the deadline on this server's clock when that read
  * returns. A commit needs that lock, however late it arrives. Shards check the deadline too, since
- * a suspended machine's clock stands still. See journal/deadline-with-unsynchronized-clocks.md.
+ * a suspended machine's clock stands still. See
+ * journal/bugs/deadline-with-unsynchronized-clocks.md.
  */
 final class Execution {
   private static final int RECORD_READ_TIMEOUT_MS = 1_000;

@@ -13,7 +13,7 @@ import io.probekv.protocol.retry.RecordDeadline;
  *
  * <p>Such a client repeats the age of a failure in all later attempts of its call. No attempt that
  * may be retried runs without an age, so the age precedes every commit of the call, and gives all
- * its attempts one deadline. See journal/record-deadline.md.
+ * its attempts one deadline. See journal/decisions/record-deadline.md.
  */
 final class ImplicitWindows {
   /**

@@ -10,7 +10,7 @@ import java.util.function.IntToLongFunction;
  * The servers that hold a group's replicas.
  *
  * <p>While a fourth voter replaces one of three, the membership is joint: the two voters that stay
- * are a quorum by themselves, as is any majority. See journal/joint-membership.md.
+ * are a quorum by themselves, as is any majority. See journal/decisions/joint-membership.md.
  *
  * @param index the log index of the entry that set this membership; 1 for the initial one
  * @param learners servers that receive the log but neither campaign nor count toward a quorum

@@ -4,7 +4,7 @@ import io.probekv.protocol.client.CommitWindow;
 
 /**
  * The time until which a call may conclude from an absent idempotency record that its request has
- * not committed. Afterwards the record may have expired. See journal/record-deadline.md.
+ * not committed. Afterwards the record may have expired. See journal/decisions/record-deadline.md.
  *
  * <p>It is half of the record's TTL after the call's start, which leaves the other half for the
  * caller's own repeats, or the latest end of its last attempt if that is sooner. Times are in

@@ -54,7 +54,7 @@ public final class RetryBudget {
   /**
    * Like {@link #tryAcquireToken}, for a call whose start was refused. It gets no token while the
    * load is over 1.5 times the capacity: its retry could only displace a new call, and would most
-   * likely fail late. See journal/call-queue.md.
+   * likely fail late. See journal/decisions/call-queue.md.
    */
   boolean tryAcquireStartToken(String label, long nowMicros) {
     Bucket bucket = refillBucket(label, nowMicros);

@@ -22,7 +22,7 @@ public final class NetworkDelayFilter {
 
   /**
    * In a smaller cluster each turn already fills a packet for every peer, and round trips grow with
-   * the loops' turns instead of the network's queue. See journal/payment-cost.md.
+   * the loops' turns instead of the network's queue. See journal/measurements/payment-cost.md.
    */
   private static final int MIN_SERVERS_FOR_PACKET_GAP = 10;
 

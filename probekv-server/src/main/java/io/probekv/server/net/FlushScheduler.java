@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * <p>While packets queue, each further one delays all others. A connection therefore keeps a gap
  * between its packets, in proportion to that queue, and what is due within the gap shares one. An
  * idle network has no gap, and neither has the first packet of an idle connection. See
- * journal/packets.md.
+ * journal/decisions/packets.md.
  */
 final class FlushScheduler {
   /** Setting and serving a timer costs about as much as waiting this long saves. */

@@ -15,7 +15,7 @@ import java.util.function.LongConsumer;
 /**
  * Runs one loop's TLS handshakes in short batches, because each takes milliseconds and a failover
  * opens hundreds of connections at once. The oldest connection goes first, so that started
- * handshakes finish. See journal/tls-handshakes-block-loop.md.
+ * handshakes finish. See journal/bugs/tls-handshakes-block-loop.md.
  */
 final class HandshakePacer {
   private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);

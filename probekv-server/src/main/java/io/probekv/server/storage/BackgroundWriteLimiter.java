@@ -7,7 +7,7 @@ import org.rocksdb.RateLimiter;
 /**
  * Spreads flushes and compactions over time, so that they take a steady part of one CPU instead of
  * whole CPUs in bursts. The limit follows the incoming writes and the compaction debt. Thread-safe.
- * See journal/throughput.md.
+ * See journal/measurements/throughput.md.
  */
 final class BackgroundWriteLimiter {
   private static final long MIN_BYTES_PER_SECOND = 48 << 20;

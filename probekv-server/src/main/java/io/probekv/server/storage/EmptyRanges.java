@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ranges of users' keys that hold only tombstones, which scans skip. Without them, each poll of a
- * queue would step over every key that was ever taken from it. See journal/deleted-keys.md.
+ * queue would step over every key that was ever taken from it. See
+ * journal/decisions/deleted-keys.md.
  *
  * <p>A range lies within one slot, and has been empty from its sequence number until now: the
  * writer shortens it before a put into it becomes visible. Thread-safe.

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers most reads of absent users' keys from a {@link KeyFilter}, without calling RocksDB. After
  * a start, reads bypass the filter until a background scan has added the stored keys. Deleted keys
- * stay in it until the next start. See journal/throughput.md.
+ * stay in it until the next start. See journal/measurements/throughput.md.
  */
 final class FilteredReader implements AutoCloseable {
   private static final long MAX_FILTER_BYTES = 64 << 20;

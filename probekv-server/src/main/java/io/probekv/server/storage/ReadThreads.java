@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  *
  * <p>Only one thread is woken at a time, and it wakes the next if it leaves reads in the queue.
  * While the CPUs are busy that takes long, so threads that finish a read take most of the queued
- * ones without a context switch. See journal/cold-data.md.
+ * ones without a context switch. See journal/decisions/cold-data.md.
  */
 final class ReadThreads implements Executor, AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofMinutes(1);

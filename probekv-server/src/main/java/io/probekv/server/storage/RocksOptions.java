@@ -16,7 +16,7 @@ import org.rocksdb.RateLimiter;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteOptions;
 
-/** RocksDB's tuning. journal/rocksdb-tuning.md has the measurements behind it. */
+/** RocksDB's tuning. journal/decisions/rocksdb-tuning.md has the measurements behind it. */
 final class RocksOptions implements AutoCloseable {
   private static final long MAX_WRITE_BUFFER_BYTES = 128 << 20;
   private static final long TOMBSTONE_WINDOW_KEYS = 50_000;

@@ -17,7 +17,7 @@ import org.rocksdb.LiveFileMetaData;
 
 /**
  * Measures the server's shards on a background thread. A running count would need a read before
- * every write; journal/shard-sizes.md has the options and the errors. Thread-safe.
+ * every write; journal/decisions/shard-sizes.md has the options and the errors. Thread-safe.
  */
 public final class ShardSizeMonitor implements AutoCloseable {
   /** A shard within both limits is counted, because estimates are worst for small shards. */

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Has the JVM compile the code of leaders and coordinators before a server in a busy cluster gets
  * leaderships. Interpreted, that code would stall a busy shard for about a second. See
- * journal/failure-at-peak.md.
+ * journal/decisions/failure-at-peak.md.
  */
 public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);

@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Combines faults around the replicas of one shard. Independent faults rarely line up so that a
- * commit or a read depends on one replica alone; see journal/planted-bugs.md.
+ * commit or a read depends on one replica alone; see journal/measurements/planted-bugs.md.
  */
 final class FaultSequences {
   /** Starts the named fault now, and undoes it after {@code durationMs}. */

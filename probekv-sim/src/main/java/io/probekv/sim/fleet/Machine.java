@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A simulated machine with its own clock, one loop thread and one first-in, first-out packet
  * processor. The costs imitate two-core virtual machines whose packets go through user-space
- * tunnels. See journal/fleet-simulation.md.
+ * tunnels. See journal/measurements/fleet-simulation.md.
  */
 final class Machine implements CpuModel {
   private static final double TURN_MICROS = 30;

@@ -50,7 +50,7 @@ class SheddingTest {
 
   /**
    * With one leadership, a slowdown of 10 is at the limit of a slow server, and 13 is beyond it.
-   * See journal/slow-machines.md.
+   * See journal/decisions/slow-machines.md.
    */
   @ParameterizedTest
   @CsvSource({"10, 3", "13, 4"})

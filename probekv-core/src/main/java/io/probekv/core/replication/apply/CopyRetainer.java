@@ -20,7 +20,7 @@ import java.util.function.IntFunction;
 
 /**
  * Turns a replica's state into retained copies, one for each group that now owns some of its keys.
- * Each is then replaced or deleted only by its own group. See journal/retained-copies.md.
+ * Each is then replaced or deleted only by its own group. See journal/bugs/retained-copies.md.
  *
  * <p>It first applies the rest of the log, because the store may be far behind it. Each write
  * includes the progress, so a restart continues.

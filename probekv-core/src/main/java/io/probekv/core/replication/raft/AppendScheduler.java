@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * its entries in batches, with the heartbeats. That saves it an fsync and two packets per entry. It
  * is the slower one in the loop's {@code FollowerRanking}. Both are served at once from when a
  * request is overdue until the leader and the preferred follower have completed it. See
- * journal/deferred-follower.md.
+ * journal/decisions/deferred-follower.md.
  */
 final class AppendScheduler {
 

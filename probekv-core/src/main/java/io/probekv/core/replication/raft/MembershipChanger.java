@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A leader's changes of membership, one server and one uncommitted change at a time. Each method
- * returns false if its change is not possible now. See journal/joint-membership.md.
+ * returns false if its change is not possible now. See journal/decisions/joint-membership.md.
  */
 public final class MembershipChanger {
   private static final Logger LOGGER = LoggerFactory.getLogger(MembershipChanger.class);
@@ -78,7 +78,7 @@ public final class MembershipChanger {
 
   /**
    * Returns all {@code voters} where a recovery must be able to rule out a promotion. A leader of
-   * any release commits the end of a joint membership first. See journal/promotion-barrier.md.
+   * any release commits the end of a joint membership first. See journal/bugs/promotion-barrier.md.
    */
   private List<Integer> chooseStayingVoters(List<Integer> voters, List<Integer> learners) {
     boolean needsBarrier =

@@ -239,7 +239,7 @@ final class RecoveryPoll {
    * Returns whether {@code serverIds} are learners whose promotion has not committed, and that lead
    * in no current term. One that holds its promotion learns the new incarnation from a vote reply,
    * which release 1.0.0 does not ensure. Behind a barrier, no promotion exists. See
-   * journal/absent-learner.md.
+   * journal/bugs/absent-learner.md.
    */
   private boolean areDispensableLearners(List<Integer> serverIds) {
     Set<Integer> unknownIds = getSuspectIds();

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Only the map still describes such a group. All members must agree on its slots and voters, so
  * that exactly one of them creates the state. The others receive it as a snapshot. See
- * journal/accept-loss.md.
+ * journal/decisions/accept-loss.md.
  */
 final class TotalLoss {
   private static final Logger LOGGER = LoggerFactory.getLogger(TotalLoss.class);

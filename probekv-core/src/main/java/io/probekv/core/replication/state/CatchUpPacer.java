@@ -8,7 +8,7 @@ import java.util.ArrayDeque;
  * appends, or did when they were new ({@link AppendRates}). Catching up then takes about as long as
  * the outage, and leaves the servers' CPUs to the clients. A group that is idle, whose loop is
  * mostly idle, or whose commits wait for the follower, is not limited. See
- * journal/failure-at-peak.md.
+ * journal/decisions/failure-at-peak.md.
  */
 final class CatchUpPacer {
   private static final int READ_BYTES_PER_APPENDED_BYTE = 2;

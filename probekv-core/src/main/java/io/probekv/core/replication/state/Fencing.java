@@ -16,7 +16,7 @@ import java.util.List;
  * <p>A recovering replica claims a new incarnation, and counts only after every other member has
  * recorded it, or, for a learner, after it is committed in the log. A replaced process therefore
  * finds no member to form a quorum with. The records reach later replicas through recovery replies,
- * appends, vote replies, snapshots and forks. See journal/incarnation-fencing.md.
+ * appends, vote replies, snapshots and forks. See journal/decisions/incarnation-fencing.md.
  */
 public final class Fencing {
   /** Learns at once that a disk has been replaced. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * replica deletes them at its own pace and logs nothing.
  *
  * <p>It scans off the loop, within a budget of bytes that grows with time, with the expiring values
- * that are written and with those that it deletes. See journal/blocking-reads.md.
+ * that are written and with those that it deletes. See journal/decisions/blocking-reads.md.
  */
 public final class ExpirySweeper {
   /** The earliest expiry time when no key has one. */

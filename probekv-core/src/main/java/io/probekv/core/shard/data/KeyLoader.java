@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Loads uncached keys into one loop's cache, on the store's threads.
  *
  * <p>Small and large loads have separate queues, so a bulk read never delays a payment. The loads
- * of a queue take turns. No read starts while the cache is full. See journal/blocking-reads.md.
+ * of a queue take turns. No read starts while the cache is full. See
+ * journal/decisions/blocking-reads.md.
  */
 public final class KeyLoader {
   /** Is told on the loop when a load ends. */

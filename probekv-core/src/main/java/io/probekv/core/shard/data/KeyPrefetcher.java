@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * Loads the versions of a batch of keys into the CPU's cache, and has no other effect. The loads of
  * one pass over the batch are independent, so their misses overlap; those of a lookup do not. See
- * journal/payment-cost.md.
+ * journal/measurements/payment-cost.md.
  */
 public final class KeyPrefetcher {
   /** Further keys of a batch are ignored, because their versions would evict the first ones. */

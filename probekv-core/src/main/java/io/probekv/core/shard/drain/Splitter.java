@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>Only a transaction that stays in doubt ends an attempt without a split. See
- * journal/hot-split.md.
+ * journal/decisions/hot-split.md.
  */
 public final class Splitter {
   private static final String REFUSAL_REASON = "aborted the transaction for a shard split";

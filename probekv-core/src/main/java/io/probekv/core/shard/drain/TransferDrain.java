@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * Delays a leadership transfer until the transactions that would lose locks in it have prepared or
- * ended. See journal/failure-at-peak.md.
+ * ended. See journal/decisions/failure-at-peak.md.
  */
 public final class TransferDrain {
   /** Bounds the delay of deferred calls. A transaction that is already this old is not awaited. */

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * One loop's command logs whose next entry can be one round trip late. They are flushed in the same
  * turn as the loop's next undelayed entry, and so share its fsyncs and packets. See
- * journal/second-participant.md.
+ * journal/decisions/second-participant.md.
  */
 final class DelayedProposals {
   /** Bounds the cost where replication takes longer than the round trip that the entry has. */

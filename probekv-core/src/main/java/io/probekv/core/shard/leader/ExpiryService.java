@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * that deletes them, and it skips the values that a lock holder has read.
  *
  * <p>Lock holders use the last proposed cutoff without waiting, because their prepare or the
- * confirmation of their locks follows it in the log. See journal/shard-time.md.
+ * confirmation of their locks follows it in the log. See journal/decisions/shard-time.md.
  */
 public final class ExpiryService {
   /**

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>For a reader it logs its clock's reading. Every prepare later in the log, under any leader,
  * has a higher timestamp, so only the undecided prepares before it can still commit below. The
  * resolved timestamp therefore follows from the applied log alone, and a deposed leader's merely
- * stops. See journal/change-feed.md.
+ * stops. See journal/decisions/change-feed.md.
  */
 public final class FeedService {
   /** Bounds the log entries that any number of readers cause. */

@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * Confirms new stripes once every member of their home shard has logged them. Whichever replica
  * survives an accepted loss then lists every stripe with a credit. See
- * journal/confirmed-stripes.md.
+ * journal/bugs/confirmed-stripes.md.
  */
 public final class StripeConfirmer {
   private final LeaderContext context;

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * replaces such a write depends on the writer; {@code Voter} enforces that.
  *
  * <p>Only a transaction that needs no further lock on any shard releases early. So dependencies
- * form no cycle, and no wait for one is part of a deadlock. See journal/early-lock-release.md.
+ * form no cycle, and no wait for one is part of a deadlock. See
+ * journal/decisions/early-lock-release.md.
  */
 public final class EarlyRelease {
   /** Bounds how many transactions one abort or one in-doubt transaction affects through a key. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * transactions can run without thrashing.
  *
  * <p>The key's holder must first be seen not to wait, at its coordinator. So the victim is on no
- * cycle, and every cycle is left to the deadlock detector. See journal/wait-depth.md.
+ * cycle, and every cycle is left to the deadlock detector. See journal/measurements/wait-depth.md.
  */
 public final class WaitDepthLimiter {
   /** A waiter that is this much older than the holder is not aborted, so that it cannot starve. */

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Retention takes two log records. From the first on, each replica keeps the values that it
  * replaces. The second has those that were replaced until then, which only the leader's cache
- * holds. See journal/scan-restarts.md.
+ * holds. See journal/decisions/scan-restarts.md.
  */
 public final class ScanService {
   /** Bounds the second log record. */

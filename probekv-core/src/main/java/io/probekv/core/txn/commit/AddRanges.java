@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Handles several adds to one key near the limits of int64. See journal/merged-adds.md. */
+/** Handles several adds to one key near the limits of int64. See journal/bugs/merged-adds.md. */
 public final class AddRanges {
   /** Added to a striped counter, or to any value that is not {@link Write.Add#isLarge}, it fits. */
   private static final long MAX_SMALL_PARTIAL_SUM = 1L << 59;

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * the cause while it holds no other add, and makes another attempt.
  *
  * <p>So no chain of waits passes through an add, unless one already passes through a read lock of
- * the same transaction. See journal/commit-attempts.md.
+ * the same transaction. See journal/decisions/commit-attempts.md.
  */
 public final class CommitSequence {
 

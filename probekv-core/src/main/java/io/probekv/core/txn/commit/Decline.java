@@ -12,7 +12,7 @@ import java.util.List;
 /**
  * A {@code CONDITION_FAILED} that waits to be reported. It is serialized at the timestamp of one
  * shard's decline: every write that it observed is earlier, and every later write of the keys that
- * it read must be later. See journal/read-order.md.
+ * it read must be later. See journal/decisions/read-order.md.
  */
 final class Decline {
   private final Transaction transaction;

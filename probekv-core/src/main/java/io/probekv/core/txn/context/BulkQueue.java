@@ -12,7 +12,7 @@ import java.util.TreeSet;
 /**
  * Limits the cost of one coordinator's running bulk operations. Small transactions share loops,
  * logs and connections with them, and wait for whatever is in progress there. The excess therefore
- * waits here, where it delays nobody. See journal/memory-budget.md.
+ * waits here, where it delays nobody. See journal/decisions/memory-budget.md.
  */
 public final class BulkQueue {
   /** An operation of a transaction. */

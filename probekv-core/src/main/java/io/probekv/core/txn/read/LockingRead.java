@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class LockingRead extends KeyRead {
   /**
    * A read that costs more requests its keys in several rounds, so that other transactions run in
-   * between. See journal/interference.md.
+   * between. See journal/decisions/interference.md.
    */
   private static final long MAX_ROUND_BYTES = 1 << 20;
 

@@ -19,7 +19,8 @@ final class StripeLocks {
   private static final int MAX_TIMEOUT_DOUBLINGS = 16;
 
   // The adds that hold a stripe end within a few round trips. A timeout that such a wait can reach
-  // only repeats rounds, which slows payments in a spike. See journal/striped-counters.md.
+  // only repeats rounds, which slows payments in a spike. See
+  // journal/decisions/striped-counters.md.
   private static final int GRANT_TIME_FACTOR = 8;
 
   private final Transaction transaction;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An exclusive lock is held through replication, which limits a key to a few hundred
  * transactions a second. So an attempt that needs a key of a running group joins that group's
  * successor, instead of queueing for the lock. An attempt without a conflict starts at once, as a
- * group of one. See journal/resp-throughput.md.
+ * group of one. See journal/decisions/resp-throughput.md.
  */
 public final class GroupCommitter {
   /** Larger groups of different loops would nearly always conflict with each other. */

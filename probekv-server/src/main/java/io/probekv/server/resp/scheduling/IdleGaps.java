@@ -5,7 +5,7 @@ import io.probekv.protocol.retry.RecordDeadline;
 /**
  * Finds the commands of one connection that the network may have delayed beyond their record's
  * window or TTL. If their client has given up, the end of the connection follows them closely. See
- * journal/record-deadline.md.
+ * journal/decisions/record-deadline.md.
  */
 final class IdleGaps {
   static final long NO_DELAY = Long.MIN_VALUE / 2;

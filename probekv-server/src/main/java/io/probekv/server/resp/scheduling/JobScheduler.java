@@ -148,7 +148,7 @@ public final class JobScheduler {
   public void enqueueJob(Job job, long sizeBytes, boolean resp3) {
     if (job instanceof Job.Begin begin) {
       // In the queues, a command that will be refused would delay the replies of open transactions,
-      // and its outcome would displace a commit's. See journal/resp-overload.md.
+      // and its outcome would displace a commit's. See journal/decisions/resp-overload.md.
       boolean isLate = !entries.isEmpty() && isBacklog(entries.element(), entries.size());
       Reply.Failure refusal =
           isLate && begin.options().takesLocks() ? BACKLOGGED : runner.tryRefuseStart(begin);

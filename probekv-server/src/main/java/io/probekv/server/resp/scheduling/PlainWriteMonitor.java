@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>Plain commands run one after another, so later writes to the key must then fail sooner. See
- * journal/resp-stalls.md.
+ * journal/decisions/resp-stalls.md.
  */
 final class PlainWriteMonitor {
   /** A pipeline's commands arrive within this time after the first has started. */

@@ -14,7 +14,7 @@ import java.util.TreeSet;
 final class ReplyBudget {
   static final long CAPACITY_BYTES = 2 << 20;
 
-  /** 100 MB/s. See journal/resp-large-reads.md. */
+  /** 100 MB/s. See journal/decisions/resp-large-reads.md. */
   private static final long REFILL_BYTES_PER_MS = 100_000;
 
   private static final long OVERDUE_MS = 100;

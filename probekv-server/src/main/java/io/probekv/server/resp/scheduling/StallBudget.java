@@ -8,7 +8,7 @@ import io.probekv.server.resp.codec.RespValue;
  *
  * <p>Once the budget is spent, commands that take locks are refused as fast as they are parsed. It
  * is renewed if most commands between two waits succeed, so a bulk load survives a few locked keys.
- * See journal/resp-stalls.md.
+ * See journal/decisions/resp-stalls.md.
  */
 final class StallBudget {
   private static final long MAX_STALLED_MS = 600;

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * {@link CommandQuota}. Commands that would wait for the same lock do not count. A job that is only
  * slow causes no abort, which would add work to an overload. Plain writes have their own {@link
  * PlainWriteMonitor}, and a {@link StallBudget} bounds the sum of the waits. See
- * journal/resp-stalls.md.
+ * journal/decisions/resp-stalls.md.
  */
 final class StallMonitor {
   static final long MAX_DELAY_MS = 200;
@@ -37,7 +37,7 @@ final class StallMonitor {
   /**
    * A waiting {@code TXN.BEGIN} is aborted once the delays of the lock holders behind it add up to
    * {@link #MAX_DELAY_MS}, but not before this. Their locks would otherwise make the first commands
-   * of other connections wait in turn. See journal/resp-overload.md.
+   * of other connections wait in turn. See journal/decisions/resp-overload.md.
    */
   static final long MIN_HOLDER_DELAY_MS = 20;
 

@@ -1,0 +1,355 @@
+# Journal
+
+Why the design is as it is, with the options that lost. An entry describes the code at the time of its writing;
+[the manual](../README.md#documentation) describes today's. `bin/index-journal` writes this page.
+
+## Decisions
+
+One design decision each, with every option's figures.
+
+- [accept-loss](decisions/accept-loss.md): What an accepted loss may lose
+- [admission](decisions/admission.md): Admission by queueing delay
+- [backup](decisions/backup.md): Backup
+- [bench-resp-driver](decisions/bench-resp-driver.md): The benchmark's RESP driver
+- [benchmark-method](decisions/benchmark-method.md): How the benchmark measures
+- [blocking-reads](decisions/blocking-reads.md): Reads of the store off the event loops
+- [call-queue](decisions/call-queue.md): The Java client's call queue
+- [change-feed](decisions/change-feed.md): Change feed
+- [ci-time](decisions/ci-time.md): The duration of CI
+- [client-retry-loop](decisions/client-retry-loop.md): One retry loop in the client
+- [client-unsent-bytes](decisions/client-unsent-bytes.md): The Java client's unsent bytes
+- [client-upgrade-deadlocks](decisions/client-upgrade-deadlocks.md): Upgrade deadlocks that do not form twice
+- [cluster-version](decisions/cluster-version.md): The cluster version
+- [cold-data](decisions/cold-data.md): The first minute on cold data
+- [commit-attempts](decisions/commit-attempts.md): Commit attempts and reader windows
+- [commit-protocol](decisions/commit-protocol.md): The commit protocol
+- [congestion](decisions/congestion.md): Congestion that feeds itself
+- [connection-shares](decisions/connection-shares.md): One connection's share of a server's limits
+- [contention-admission](decisions/contention-admission.md): Contention admission
+- [contention-report](decisions/contention-report.md): Naming the cause of slow payments
+- [coordinator-structure](decisions/coordinator-structure.md): The structure of the coordinator and the RESP adapter
+- [counter-windows](decisions/counter-windows.md): Collapse at a hot counter
+- [damaged-files](decisions/damaged-files.md): Damage to any file of a data directory
+- [dashboard](decisions/dashboard.md): The dashboard check
+- [deadlock-detector](decisions/deadlock-detector.md): Deadlock detector
+- [deadlock-oracle](decisions/deadlock-oracle.md): Checking the detector against the true wait-for graph
+- [declines](decisions/declines.md): Declines, conditions and one-request transactions
+- [deferred-follower](decisions/deferred-follower.md): Deferring the second follower
+- [deleted-keys](decisions/deleted-keys.md): What deleted keys cost afterwards
+- [design-review](decisions/design-review.md): Design review
+- [direct-lock-steps](decisions/direct-lock-steps.md): Direct lock steps
+- [early-lock-release](decisions/early-lock-release.md): Early lock release with commit dependencies
+- [event-loop](decisions/event-loop.md): Event loops and transport
+- [failure-at-peak](decisions/failure-at-peak.md): Failure at peak
+- [fan-in](decisions/fan-in.md): Fan-in at hot keys
+- [fleet-measurement](decisions/fleet-measurement.md): Measuring a run on hundreds of machines
+- [grant-order](decisions/grant-order.md): Granting first to waiters that block others
+- [history-check](decisions/history-check.md): The history check and the simulator
+- [history-declines](decisions/history-declines.md): Declines, conditions and resends in the checks
+- [hot-counter-detection](decisions/hot-counter-detection.md): Detector cost on a hot counter
+- [hot-split](decisions/hot-split.md): Splitting a shard with permanent lock queues
+- [idempotency-digests](decisions/idempotency-digests.md): What confirms a payment
+- [incarnation-fencing](decisions/incarnation-fencing.md): Fencing replaced processes, and stopping after two lost disks
+- [interference](decisions/interference.md): Payments beside expensive requests
+- [java-client](decisions/java-client.md): Java client
+- [joint-membership](decisions/joint-membership.md): Replacing a voter without depending on its zone
+- [large-transactions](decisions/large-transactions.md): Transactions of 100,000 keys
+- [load-control](decisions/load-control.md): Load control
+- [lock-shortcuts](decisions/lock-shortcuts.md): Shortcuts between locks, and knots
+- [main-job-and-target](decisions/main-job-and-target.md): The main job and its target
+- [manual](decisions/manual.md): The docs as a manual
+- [memory-budget](decisions/memory-budget.md): Memory budget and bulk work
+- [message-additions](decisions/message-additions.md): Messages and records that tolerate additions
+- [module-boundaries](decisions/module-boundaries.md): Module boundaries
+- [move-simulation](decisions/move-simulation.md): Seeds with long absences
+- [native-libraries](decisions/native-libraries.md): Native libraries and a noexec temporary directory
+- [packets](decisions/packets.md): Fewer packets
+- [placement-planner](decisions/placement-planner.md): One placement planner
+- [placement](decisions/placement.md): Placement
+- [raft](decisions/raft.md): Our own Raft core
+- [read-order](decisions/read-order.md): Every reported read orders later writes
+- [record-deadline](decisions/record-deadline.md): Requests that outlived their idempotency record
+- [replica-recovery](decisions/replica-recovery.md): Recovery from an empty or old disk
+- [replication-structure](decisions/replication-structure.md): Layers inside replication and placement
+- [resp-adapter](decisions/resp-adapter.md): RESP adapter
+- [resp-large-reads](decisions/resp-large-reads.md): RESP reads of large values
+- [resp-overload](decisions/resp-overload.md): RESP against the Java client, and in overload
+- [resp-scan](decisions/resp-scan.md): The cursor of the plain SCAN
+- [resp-stalls](decisions/resp-stalls.md): Lock waits and queues on a RESP connection
+- [resp-throughput](decisions/resp-throughput.md): RESP throughput
+- [resp-tokens](decisions/resp-tokens.md): RESP transactions under tokens
+- [restore-resume](decisions/restore-resume.md): Resuming a restore
+- [rocksdb-tuning](decisions/rocksdb-tuning.md): RocksDB tuning
+- [scan-restarts](decisions/scan-restarts.md): Scans that survive restarts
+- [second-participant](decisions/second-participant.md): A checkout's second participant
+- [security](decisions/security.md): Authentication
+- [settlements](decisions/settlements.md): Settlements of hot merchants in a spike
+- [shard-packages](decisions/shard-packages.md): The packages of a shard
+- [shard-sizes](decisions/shard-sizes.md): Key counts and sizes per shard
+- [shard-time](decisions/shard-time.md): Expiry and timestamps without wall clocks
+- [shared-log](decisions/shared-log.md): The shared log
+- [simulator-module](decisions/simulator-module.md): The simulator as a module
+- [slow-machines](decisions/slow-machines.md): Slow machines in a congested cluster
+- [starvation](decisions/starvation.md): Starvation and long queue-order cycles
+- [striped-counters](decisions/striped-counters.md): Striped counters
+- [structure-review](decisions/structure-review.md): The review of the structure
+- [tool-namespaces](decisions/tool-namespaces.md): Keys of the tools
+- [transaction-vertices](decisions/transaction-vertices.md): A vertex for a wide transaction
+- [upgrade-storm-admission](decisions/upgrade-storm-admission.md): Permits for the readers of an upgrade storm
+- [version-cache](decisions/version-cache.md): The version cache
+- [wall-clock](decisions/wall-clock.md): A wall clock that is years ahead
+- [wide-admission](decisions/wide-admission.md): Permits for wide transactions
+- [withdrawal-trigger](decisions/withdrawal-trigger.md): When to withdraw a commit's attempt
+
+## Bugs
+
+One bug each: its trigger, its cause, and the rule that fixed it.
+
+- [abort-without-lock-wait](bugs/abort-without-lock-wait.md): ABORTED for a lock wait that never happened
+- [absent-learner](bugs/absent-learner.md): After a power loss, a group waited for a dead learner
+- [alert-for-shard-without-servers](bugs/alert-for-shard-without-servers.md): No critical alert fired for a shard whose servers were all down
+- [arguments-without-locale](bugs/arguments-without-locale.md): A prefix that is not ASCII matched nothing without a locale
+- [backup-during-restore](bugs/backup-during-restore.md): A running backup took a half-restored cluster for restorable
+- [backup-exit-code](bugs/backup-exit-code.md): A continuous backup exited with 143 after a successful stop
+- [backup-into-readable-file](bugs/backup-into-readable-file.md): A backup was written into a file that others could read
+- [backup-stop](bugs/backup-stop.md): SIGTERM stopped a continuous backup from copying
+- [begin-error-without-token](bugs/begin-error-without-token.md): A retryable error of TXN.BEGIN had no token
+- [bench-pool-loses-transaction](bugs/bench-pool-loses-transaction.md): `bench --target resp` lost a transaction after a restart
+- [block-ignored-unmerged-writes](bugs/block-ignored-unmerged-writes.md): Reads in a block ignored its unmerged writes
+- [blocked-revocation](bugs/blocked-revocation.md): A refused certificate blocked a revocation
+- [call-during-close](bugs/call-during-close.md): A call that raced with `close()` never returned
+- [cancelled-commit](bugs/cancelled-commit.md): A commit was sent after its future had timed out
+- [catch-up-after-burst](bugs/catch-up-after-burst.md): A follower that missed a burst caught up at the rate of the later load
+- [certificate-with-bom](bugs/certificate-with-bom.md): A certificate with a byte order mark stopped a server
+- [changing-holder-count](bugs/changing-holder-count.md): One lock was two vertices
+- [child-in-no-map](bugs/child-in-no-map.md): A lost child that no map has leaves its slots without a shard
+- [claim-numbers](bugs/claim-numbers.md): Incarnation numbers that rose without a witness
+- [commands-at-a-starting-server](bugs/commands-at-a-starting-server.md): Plain commands took 3 s at a starting server
+- [commit-outlasts-limit](bugs/commit-outlasts-limit.md): A commit outlasted `--max-transaction-ms`
+- [conditions-on-records](bugs/conditions-on-records.md): `IFEQ` on an idempotency record
+- [conditions-on-striped-counters](bugs/conditions-on-striped-counters.md): Conditions locked striped counters exclusively
+- [confirmed-stripes](bugs/confirmed-stripes.md): Credits on stripes that the home key had lost
+- [credit-to-silent-stripe](bugs/credit-to-silent-stripe.md): Credits went to a stripe whose shard was down
+- [damage-test-raced-with-compaction](bugs/damage-test-raced-with-compaction.md): A storage test raced with a compaction
+- [damaged-sort-file](bugs/damaged-sort-file.md): A restore succeeded with a damaged temporary file
+- [deadline-with-unsynchronized-clocks](bugs/deadline-with-unsynchronized-clocks.md): A payment applied twice if the servers' times differed by seconds
+- [deep-pipelines-stay-refused](bugs/deep-pipelines-stay-refused.md): Refusals of deep RESP pipelines sustain themselves
+- [deferred-scan-unavailable](bugs/deferred-scan-unavailable.md): Scans of old snapshots reported a healthy shard as unreachable
+- [delayed-timeout-now](bugs/delayed-timeout-now.md): A transfer's paused target deposed the leader after the timeout
+- [downtime-expires-feed](bugs/downtime-expires-feed.md): Downtime and wrong clocks deleted unread commits and ended backups
+- [drain-stalls-on-obsolete-move](bugs/drain-stalls-on-obsolete-move.md): A drain stalled behind a move that could not finish
+- [duplicate-without-replicas](bugs/duplicate-without-replicas.md): Two processes of a server without replicas both kept running
+- [erased-tombstone](bugs/erased-tombstone.md): A move back to a former member erased its tombstone
+- [evicted-validations](bugs/evicted-validations.md): Two validations of one victim evicted each other
+- [execute-request-digest](bugs/execute-request-digest.md): `execute` ignored its request digest
+- [failed-start](bugs/failed-start.md): A failed start changed the sync counter's verdict
+- [feed-from-another-cluster](bugs/feed-from-another-cluster.md): A feed took another cluster's commits
+- [feed-unreachable-leader](bugs/feed-unreachable-leader.md): A consumer that could not reach one leader lost commits
+- [fences-and-cutoffs-exhaust-heap](bugs/fences-and-cutoffs-exhaust-heap.md): Fences and expiry cutoffs exhausted the heaps of all replicas
+- [finished-backup-file](bugs/finished-backup-file.md): A resumed backup truncated a file that was declared final
+- [foreign-store-copied-over](bugs/foreign-store-copied-over.md): Another cluster's store was served after a copy over the server's own
+- [foreign-store-served](bugs/foreign-store-served.md): Another cluster's store was served
+- [forgotten-voters](bugs/forgotten-voters.md): Forgotten voters elected a second leader after `accept-loss`
+- [format-1-records](bugs/format-1-records.md): Values of disk format 1 confirmed payments
+- [forwarded-commit-resends](bugs/forwarded-commit-resends.md): A waiting commit was forwarded twice a second
+- [full-disk-heap](bugs/full-disk-heap.md): A server with a full disk ran out of heap
+- [full-read-keeps-pause](bugs/full-read-keeps-pause.md): A full read after a pause made later commands look old
+- [grown-loss](bugs/grown-loss.md): `accept-loss` accepted a larger loss than it had listed
+- [history-checker-exemptions](bugs/history-checker-exemptions.md): The history checkers exempted two bugs
+- [hot-shard-test-lost-its-hot-shards](bugs/hot-shard-test-lost-its-hot-shards.md): The hot shard test lost its hot shards
+- [idle-dependent-error-code](bugs/idle-dependent-error-code.md): An idle dependent got `UNAVAILABLE` when its writer aborted
+- [idle-holder-after-failover](bugs/idle-holder-after-failover.md): A commit passed an idle lock holder
+- [idle-store-refuses-transaction](bugs/idle-store-refuses-transaction.md): An idle store refused a valid transaction for its own memory
+- [inherited-lock-timeout](bugs/inherited-lock-timeout.md): LOCK_TIMEOUT without a wait
+- [init-before-durable](bugs/init-before-durable.md): `init` returned before the groups were durable, and could assign a removed id
+- [init-of-a-subset](bugs/init-of-a-subset.md): `init` of one server at a time founded two clusters
+- [interrupted-reclaim](bugs/interrupted-reclaim.md): A departed replica's space was not freed
+- [kafka-binary-keys](bugs/kafka-binary-keys.md): The Kafka publisher merged keys that are not UTF-8
+- [kafka-deleted-cursor](bugs/kafka-deleted-cursor.md): The Kafka publisher skipped commits after Kafka had deleted its cursor
+- [kafka-limits](bugs/kafka-limits.md): The Kafka publisher stopped for good at Kafka's limits
+- [kafka-start-without-feed](bugs/kafka-start-without-feed.md): A Kafka publisher that started before the feed was on could never start again
+- [keys-that-print-alike](bugs/keys-that-print-alike.md): A false `IFABSENT` that never got an outcome
+- [killed-batch](bugs/killed-batch.md): A killed batch ran again
+- [large-commit-slow-link](bugs/large-commit-slow-link.md): One large commit deposed its shard's leaders on a slow link
+- [last-copy](bugs/last-copy.md): The last copy was deleted, or not used
+- [late-expiry](bugs/late-expiry.md): Keys expired seconds late, or not at all
+- [late-fork](bugs/late-fork.md): A late fork made a child's member exit as replaced
+- [late-release-by-entry-count](bugs/late-release-by-entry-count.md): The log asked for no release before its entry limit
+- [later-scan-of-striped-counter](bugs/later-scan-of-striped-counter.md): A later scan of a hash tag could miss its striped counters' snapshot
+- [lease-of-copied-backup](bugs/lease-of-copied-backup.md): A refused copy of a backup ended the original's lease
+- [lease-of-failed-backup](bugs/lease-of-failed-backup.md): A backup that failed at its start kept its lease
+- [lease-of-resumed-restore](bugs/lease-of-resumed-restore.md): A resumed restore let its lease expire, or leaked one
+- [lock-timeout-rule](bugs/lock-timeout-rule.md): The LOCK_TIMEOUT rule excused too much
+- [lock-wait-stalls-feed](bugs/lock-wait-stalls-feed.md): One commit's lock wait stopped the feed, backups and scans
+- [lock-waits-gave-unavailable](bugs/lock-waits-gave-unavailable.md): Two lock waits gave UNAVAILABLE
+- [log-refills-freed-disk](bugs/log-refills-freed-disk.md): The log took all freed space, and the server never resumed
+- [long-lock-wait-refusals](bugs/long-lock-wait-refusals.md): Refusals after a long lock wait
+- [long-turns](bugs/long-turns.md): A large commit cost its server the leaderships
+- [lost-index-blocks-removal](bugs/lost-index-blocks-removal.md): A removed replica stayed after `accept-loss`
+- [lost-join](bugs/lost-join.md): `accept-loss` forgot a server that had just joined
+- [low-disk-drain-crash](bugs/low-disk-drain-crash.md): Draining a nearly full server stopped it
+- [manifest-bit-hangs-start](bugs/manifest-bit-hangs-start.md): A flipped bit in the manifest made the start spin
+- [many-pending-reads](bugs/many-pending-reads.md): Many pending reads blocked the servers
+- [merge-loses-stripe-credits](bugs/merge-loses-stripe-credits.md): A lost merge dropped all of a counter's credits
+- [merged-adds](bugs/merged-adds.md): Overflow of merged adds
+- [merged-stripes-count-as-keys](bugs/merged-stripes-count-as-keys.md): `status` counted keys in an empty store
+- [missed-fork](bugs/missed-fork.md): A server that missed a split did not restore the child's quorum
+- [missed-incarnation](bugs/missed-incarnation.md): A member that missed a trusted recovery kept the old incarnation
+- [missing-last-segment](bugs/missing-last-segment.md): A log without its last segment was served
+- [missing-segment-stalls-follower](bugs/missing-segment-stalls-follower.md): A leader repeated the read of a missing segment without end
+- [mixed-snapshot-not-resent](bugs/mixed-snapshot-not-resent.md): One reset connection restarted a snapshot to release 1.0.0
+- [move-to-one-voter](bugs/move-to-one-voter.md): A growing shard kept two replicas for 30 minutes
+- [moved-backup-directory](bugs/moved-backup-directory.md): A backup whose directory was renamed reported commits that it could not restore
+- [multi-false-reply-limit](bugs/multi-false-reply-limit.md): A reply of two integers exceeded the reply limit
+- [nameless-user](bugs/nameless-user.md): A line without a name gave its role to everyone
+- [narrowed-guarantees](bugs/narrowed-guarantees.md): Statements of the 1.0.0 manual that contradict each other
+- [old-sole-voter](bugs/old-sole-voter.md): An old disk revived a membership of one voter
+- [one-request-exhausts-heap](bugs/one-request-exhausts-heap.md): One request exhausted the heap
+- [outcomes-of-repeats](bugs/outcomes-of-repeats.md): "Not committed" for a payment that committed
+- [overdue-key-readers](bugs/overdue-key-readers.md): Two readers of overdue keys got DEADLOCK
+- [oversized-log-entry](bugs/oversized-log-entry.md): With the feed on, a valid transaction stopped its shard
+- [partial-prefix-restore-unmarked](bugs/partial-prefix-restore-unmarked.md): A partial restore of a prefix was not marked
+- [password-in-log](bugs/password-in-log.md): A password in the log
+- [pause-inside-turn](bugs/pause-inside-turn.md): A pause inside a loop's turn let a payment apply twice
+- [paused-consumer-refuses-writes](bugs/paused-consumer-refuses-writes.md): A paused feed consumer made a server refuse large writes
+- [permit-wait-cycle](bugs/permit-wait-cycle.md): A cycle of permit waits was invisible
+- [permit-wait-error-code](bugs/permit-wait-error-code.md): LOCK_TIMEOUT on a free key that needed a permit
+- [ping-before-connection-timeout](bugs/ping-before-connection-timeout.md): A lock wait closed the connection to a healthy server
+- [pipeline-key-order](bugs/pipeline-key-order.md): Pipelined transactions overtook earlier reads
+- [plain-lock-wait-limit](bugs/plain-lock-wait-limit.md): A plain command waited 1.6 s for a lock
+- [promotion-barrier](bugs/promotion-barrier.md): A learner that could not have been promoted stopped its group
+- [queued-deadlines](bugs/queued-deadlines.md): Deadlines that did not cover a queue
+- [reads-after-a-throttled-start](bugs/reads-after-a-throttled-start.md): A false `TXN_TIMEOUT` for parallel reads
+- [ready-without-state](bugs/ready-without-state.md): `/ready` was 200 while a voter had no state
+- [rebuild-delay-restarts](bugs/rebuild-delay-restarts.md): Each new placement leader restarted the rebuild delay
+- [refused-auth-changes-user](bugs/refused-auth-changes-user.md): A refused `AUTH` changed the user
+- [removed-server-loss](bugs/removed-server-loss.md): `accept-loss` waited for a server that was being removed, or had been
+- [repeated-fork-epochs](bugs/repeated-fork-epochs.md): Two forks of one child had the same loss epochs
+- [repeated-key-blocks-loop](bugs/repeated-key-blocks-loop.md): One snapshot read blocked the loops of all three replicas
+- [repeated-pauses](bugs/repeated-pauses.md): Repeated pauses gave commands a wrong age
+- [replica-of-unknown-group](bugs/replica-of-unknown-group.md): An empty replica of a lost child kept its server unready
+- [resent-lock-confirmation](bugs/resent-lock-confirmation.md): A resent confirmation reported lost locks
+- [restore-of-large-hash-tag](bugs/restore-of-large-hash-tag.md): A restore ran out of heap on one hash tag's changes
+- [restore-outruns-monitor](bugs/restore-outruns-monitor.md): A restore outran its own reader of the change feed
+- [restore-time-after-tied-clocks](bugs/restore-time-after-tied-clocks.md): One poll without a majority made `restore --time` refuse an hour
+- [restore-time-differs](bugs/restore-time-differs.md): `restore --time` restored another time
+- [restored-ttl-too-long](bugs/restored-ttl-too-long.md): Restored TTLs were too long, and expired keys returned
+- [resumed-damaged-backup](bugs/resumed-damaged-backup.md): A backup resumed over a damaged file
+- [retained-copies](bugs/retained-copies.md): A stale parent's snapshot or removal deleted a child's last copy
+- [returning-copies](bugs/returning-copies.md): Copies that return after an accepted loss
+- [returning-incarnations](bugs/returning-incarnations.md): A returning server made others exit as replaced
+- [revised-additions](bugs/revised-additions.md): Data of commit 575246bb did not open
+- [revoked-user-access](bugs/revoked-user-access.md): A revoked or demoted user kept access
+- [scan-fails-after-accepted-loss](bugs/scan-fails-after-accepted-loss.md): Scans lose their snapshots in a few seeds with an accepted loss
+- [scan-ranges-fill-snapshots](bugs/scan-ranges-fill-snapshots.md): One transaction's slot ranges filled a shard's retained snapshots
+- [scan-release-lost](bugs/scan-release-lost.md): Scans that ended during a failover kept their snapshots
+- [scan-retention-fails-silently](bugs/scan-retention-fails-silently.md): A scan's first page succeeded without its retention
+- [scan-stripes-exhaust-heap](bugs/scan-stripes-exhaust-heap.md): Small scans read every stripe, and exhausted the heap
+- [scans-exhaust-memory](bugs/scans-exhaust-memory.md): Scans took memory without a bound
+- [scans-lose-snapshots](bugs/scans-lose-snapshots.md): Scans lost their snapshots within the documented limits
+- [second-voter-unaware](bugs/second-voter-unaware.md): One lost disk stops a group that has just got its second voter
+- [seed-majority](bugs/seed-majority.md): The majority of the listed servers
+- [settlement-backlog](bugs/settlement-backlog.md): A backlog of settlements outlasted its spike
+- [shedding-hid-a-slow-server](bugs/shedding-hid-a-slow-server.md): Shedding hid a slow server
+- [shutdown-aborts-holders](bugs/shutdown-aborts-holders.md): SIGTERM aborted open transactions
+- [simulation-bugs](bugs/simulation-bugs.md): Bugs found with the cluster simulation
+- [slow-reader-closed](bugs/slow-reader-closed.md): A steady reader was disconnected
+- [slow-snapshot-livelock](bugs/slow-snapshot-livelock.md): Snapshots restarted without end on a slow link or disk
+- [slow-upload](bugs/slow-upload.md): An `execute` with a slow upload never got its outcome
+- [snapshot-exceeds-frame](bugs/snapshot-exceeds-frame.md): A shard with over 32 MiB of prepares or fences could not send a snapshot
+- [snapshot-lease-restarts](bugs/snapshot-lease-restarts.md): Each leader change extended an abandoned snapshot by two minutes
+- [snapshot-outrun-by-log](bugs/snapshot-outrun-by-log.md): A snapshot repeated without end if the log wrapped during each attempt
+- [snapshot-read-stalls-holder](bugs/snapshot-read-stalls-holder.md): A wait cycle through a snapshot read
+- [stale-map-in-commands](bugs/stale-map-in-commands.md): Commands that trusted one stale map
+- [stalled-joint-move](bugs/stalled-joint-move.md): A zone's loss during a joint membership stopped a repair or a group
+- [stalled-rebuilds](bugs/stalled-rebuilds.md): One broken link or one full disk stopped rebuilds and drains
+- [start-during-outage](bugs/start-during-outage.md): `backup --continuous` exited, and `changes` was silent, if started during an outage
+- [start-without-users](bugs/start-without-users.md): A server without users.txt was ready
+- [starved-small-read](bugs/starved-small-read.md): A small read starved behind larger ones
+- [status-blockers](bugs/status-blockers.md): status named a waiting transaction as the blocker
+- [status-with-missing-replicas](bugs/status-with-missing-replicas.md): `status --check-shards` passed with one replica of three
+- [stopping-leader-refuses-begins](bugs/stopping-leader-refuses-begins.md): A stopping leader attracted the transactions that it refused
+- [stripe-loss-counts-credits-twice](bugs/stripe-loss-counts-credits-twice.md): A loss on a stripe's shard counted moved credits twice
+- [successor-quorum](bugs/successor-quorum.md): A lost quorum of a membership that no survivor knows
+- [superseded-restore](bugs/superseded-restore.md): A paused restore wrote to the cluster after its resumption had succeeded
+- [surviving-child](bugs/surviving-child.md): A child that survives its parent's accepted loss
+- [time-goes-back-after-restart](bugs/time-goes-back-after-restart.md): After a restart with earlier wall clocks, a later commit preceded an earlier one
+- [tls-deferred-close](bugs/tls-deferred-close.md): Under TLS, a closed connection stayed open for 3 s
+- [tls-handshakes-block-loop](bugs/tls-handshakes-block-loop.md): TLS handshakes of RESP connections blocked the loop
+- [tls-write-completion](bugs/tls-write-completion.md): Under TLS, large replies hung or closed their connection
+- [token-age-wall-clock](bugs/token-age-wall-clock.md): A token's age came from the wall clock
+- [token-error-in-multi](bugs/token-error-in-multi.md): A token's error inside MULTI left it open
+- [token-scan-restarts](bugs/token-scan-restarts.md): `TXN.SCAN` failed when any server with one of its pins restarted
+- [tokens-at-deposed-leaders](bugs/tokens-at-deposed-leaders.md): A token for a key that had committed
+- [tombstone-epochs](bugs/tombstone-epochs.md): Tombstones from before an accepted loss
+- [truncated-reads](bugs/truncated-reads.md): DEL and EXISTS of large values
+- [two-memberships-after-loss](bugs/two-memberships-after-loss.md): One accepted loss resumed two memberships
+- [unauthenticated-buffers](bugs/unauthenticated-buffers.md): Clients without credentials filled the memory budget
+- [uncached-conditions](bugs/uncached-conditions.md): Conditions on many uncached bytes
+- [uncached-key-lock-timeout](bugs/uncached-key-lock-timeout.md): LOCK_TIMEOUT while free keys were loaded
+- [uncharged-resp-memory](bugs/uncharged-resp-memory.md): RESP state outside the memory budget
+- [unconfirmed-token-rollback](bugs/unconfirmed-token-rollback.md): A token committed after an error or a rollback
+- [unfinalized-stripe-credits](bugs/unfinalized-stripe-credits.md): Credits used unconfirmed stripes until an upgrade was finalized
+- [unknown-lost-child](bugs/unknown-lost-child.md): A lost child that the parent's map lacks
+- [unpaced-large-read](bugs/unpaced-large-read.md): A small read exempted the next large one from pacing
+- [unread-commit](bugs/unread-commit.md): A commit stayed unread for 28 s
+- [unsaved-join](bugs/unsaved-join.md): A power loss just after a join stopped the placement group
+- [unwritten-version-blocks-eviction](bugs/unwritten-version-blocks-eviction.md): One unwritten version stopped a loop's cache eviction
+- [upgrade-storm-bypass](bugs/upgrade-storm-bypass.md): Upgrade storms bypassed the permits
+- [vote-check-after-loss](bugs/vote-check-after-loss.md): The vote timestamp check stayed relaxed after an accepted loss
+- [warm-up-exception](bugs/warm-up-exception.md): An exception in the warm-up stopped the server
+- [wide-request-storm](bugs/wide-request-storm.md): Wide requests made the detector saturate an idle cluster
+- [withdrawn-commit-cycle](bugs/withdrawn-commit-cycle.md): A withdrawn commit hid its deadlock
+- [withdrawn-stalled-writer](bugs/withdrawn-stalled-writer.md): A withdrawn writer's uncommitted value stayed readable
+- [writes-during-restore](bugs/writes-during-restore.md): A restore succeeded despite an application's write
+- [zeroed-log-tail](bugs/zeroed-log-tail.md): A log whose last frames were zeroed was served
+
+## Measurements
+
+Runs, checks and reviews.
+
+- [baseline](measurements/baseline.md): Baseline
+- [deadlock-comparison](measurements/deadlock-comparison.md): Edge chasing against other ways to handle deadlocks
+- [final-checks](measurements/final-checks.md): The checks of version 1.0.0
+- [fleet-runs-steal.csv](measurements/fleet-runs-steal.csv)
+- [fleet-runs-zone-loss.csv](measurements/fleet-runs-zone-loss.csv)
+- [fleet-runs-zone-loss.py](measurements/fleet-runs-zone-loss.py)
+- [fleet-runs](measurements/fleet-runs.md): Runs on 12, 48 and 400 machines
+- [fleet-simulation](measurements/fleet-simulation.md): 400 and 1,000 servers in the simulator
+- [manual-figures](measurements/manual-figures.md): Figures that the manual had at `3c7f0d9`
+- [memory-audit](measurements/memory-audit.md): Audit of collections and queues
+- [one-machine-runs](measurements/one-machine-runs.md): Earlier runs on one machine
+- [payment-cost](measurements/payment-cost.md): The CPU cost of a payment
+- [planted-bugs](measurements/planted-bugs.md): Can the checks fail?
+- [promise-check](measurements/promise-check.md): Independent check of the promises
+- [test-changes](measurements/test-changes.md): Changed and deleted tests
+- [throughput](measurements/throughput.md): Throughput on one machine
+- [upgrade-check](measurements/upgrade-check.md): Upgrades after a crash, the archive, and the shortened manual
+- [wait-depth](measurements/wait-depth.md): The capacity of group transfers
+
+## Experiments
+
+Patches that were not merged. Each applies to its base commit with `git apply`.
+
+- [backup-conditions](experiments/backup-conditions.patch). Base commit: 7925a5c9
+- [call-backlog](experiments/call-backlog.patch). Base commit: 283af52e
+- [commit-attempts-quiet-adds](experiments/commit-attempts-quiet-adds.patch). Base commit: 000ecc4a
+- [congestion-slow-baseline](experiments/congestion-slow-baseline.patch). Base commit: dabacd40
+- [deferred-follower-coalescing](experiments/deferred-follower-coalescing.patch). Base commit: 94592b37
+- [failure-reasons](experiments/failure-reasons.patch). Base commit: b521a98b
+- [followers-load-replaced-values](experiments/followers-load-replaced-values.patch). Base commit: e98100e0
+- [grant-order-new-rules](experiments/grant-order-new-rules.patch). Base commit: be308597
+- [grant-order-old-rules](experiments/grant-order-old-rules.patch). Base commit: 18740a87
+- [interference-staggering](experiments/interference-staggering.patch). Base commit: 2a33b21b
+- [payment-cost-arena](experiments/payment-cost-arena.patch). Base commit: 18fbaed7
+- [payment-cost-memtables](experiments/payment-cost-memtables.patch). Base commit: 18fbaed7
+- [resp-overload-forwarding](experiments/resp-overload-forwarding.patch). Base commit: 505c9692
+- [resp-overload-routing](experiments/resp-overload-routing.patch). Base commit: 505c9692
+- [resp-throughput-io-threads](experiments/resp-throughput-io-threads.patch). Base commit: 38d735d5
+- [rocksdb-tuning-ingestion](experiments/rocksdb-tuning-ingestion.patch). Base commit: 5d76d6d8
+- [second-participant-emulation](experiments/second-participant-emulation.patch). Base commit: f7481a4b
+- [settlements-trace](experiments/settlements-trace.patch). Base commit: 2b7dd066
+- [slow-machines-allowance](experiments/slow-machines-allowance.patch). Base commit: 25461fbc
+- [stripe-release](experiments/stripe-release.patch). Base commit: 0e43273a
+- [suspended-retries](experiments/suspended-retries.patch). Base commit: 6122c56c
+- [withdrawal-trigger](experiments/withdrawal-trigger.patch). Base commit: 01e0593c
