@@ -21,7 +21,7 @@
     <dependency>
       <groupId>io.probekv</groupId>
       <artifactId>probekv-client</artifactId>
-      <version>1.1.0</version>
+      <version>1.2.0</version>
     </dependency>
   </dependencies>
 

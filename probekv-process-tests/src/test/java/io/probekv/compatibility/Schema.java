@@ -15,7 +15,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,16 +25,12 @@ final class Schema {
   /** A component, variant or constant of {@code owner} that is newer than the schema. */
   record Addition(Class<?> owner, String name, Since since) {}
 
-  private final Predicate<Since> isIncluded;
+  private final int version;
   private final Map<String, String> layoutsByName = new TreeMap<>();
   private final List<Addition> laterAdditions = new ArrayList<>();
 
   Schema(Collection<Class<?>> rootTypes, int version) {
-    this(rootTypes, since -> since.value() <= version);
-  }
-
-  Schema(Collection<Class<?>> rootTypes, Predicate<Since> isIncluded) {
-    this.isIncluded = isIncluded;
+    this.version = version;
     rootTypes.forEach(this::addType);
   }
 
@@ -132,7 +127,7 @@ final class Schema {
   /** Returns false, and records the addition, if {@code member} is newer than the schema. */
   private boolean includeMember(Class<?> owner, String name, AnnotatedElement member) {
     Since since = member.getAnnotation(Since.class);
-    if (since != null && !isIncluded.test(since)) {
+    if (since != null && since.value() > version) {
       laterAdditions.add(new Addition(owner, name, since));
       return false;
     }
@@ -145,7 +140,7 @@ final class Schema {
         ? ""
         : "@Since("
             + since.value()
-            + (since.revised() ? " revised" : "")
+            + (since.section() == 0 ? "" : " section " + since.section())
             + (since.ignorable() ? " ignorable) " : ") ");
   }
 

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 /** Compares every message and stored record with its layout in the last release. */
 final class SchemaTest {
   private static final Path RELEASED_SCHEMA = Path.of("src/test/resources/released-schema.txt");
-  private static final Path UNREVISED_SCHEMA = Path.of("src/test/resources/unrevised-schema.txt");
   private static final String HEADER = "# Checked by SchemaTest. Cluster version ";
   private static final String RECORD_COMMAND =
       "mvn -Dquick test -Dtest=SchemaTest -Dsurefire.failIfNoSpecifiedTests=false"
@@ -64,20 +63,6 @@ final class SchemaTest {
         .isEmpty();
   }
 
-  /** The file has the types whose layout in commit 575246bb differs from that of 1.0.0. */
-  @Test
-  void secondVersionChangesOnlyByRevisedAdditions() throws IOException {
-    Schema schema =
-        new Schema(rootTypes, since -> since.value() <= ClusterVersions.SECOND && !since.revised());
-    List<String> lines = Files.readAllLines(UNREVISED_SCHEMA);
-    assertThat(schema.findChanges(lines))
-        .as("servers, clients or data of 575246bb need revised = true in each new @Since(2)")
-        .isEmpty();
-    assertThat(schema.formatLines().stream().filter(line -> line.contains("@Since")))
-        .as("servers, clients or data of 575246bb need revised = true in each new @Since(2)")
-        .isSubsetOf(lines);
-  }
-
   @Test
   void buildSupportsTheReleasedVersionAndAtMostOneMore() {
     assertThat(ClusterVersions.getOldestSupported()).isLessThanOrEqualTo(releasedVersion);
@@ -91,16 +76,7 @@ final class SchemaTest {
 
   @Test
   void releasedClientsCanReadEveryReply() {
-    // These belong to the physical writes of striped counters, which no reply contains.
-    List<String> serverOnlyAdditions =
-        List.of(
-            "AddStripes.delta",
-            "AddStripes.movedDelta",
-            "ValueKind.STRIPED_WITH_MOVES",
-            "ValueKind.STRIPED_WITH_EPOCHS",
-            "Write.AddEpochSums");
     assertThat(findUnreadableAdditions(Reply.class, releasedVersion))
-        .filteredOn(addition -> !serverOnlyAdditions.contains(addition))
         .as(
             "a released client cannot read these; inside a reply, add only components with"
                 + " @Since(ignorable = true), or add a reply to a new request")

@@ -20,10 +20,10 @@ public enum ValueKind {
    * How a {@link #STRIPED} value with a moved sum is written and stored, so that a server that
    * would drop that sum refuses it. Reads return it as {@link #STRIPED}.
    */
-  @Since(value = ClusterVersions.SECOND, revised = true)
+  @Since(value = ClusterVersions.SECOND, section = 3)
   STRIPED_WITH_MOVES,
   /** Like {@link #STRIPED_WITH_MOVES}, for a value with {@link EpochSums}. */
-  @Since(value = ClusterVersions.SECOND, revised = true)
+  @Since(value = ClusterVersions.SECOND, section = 3)
   STRIPED_WITH_EPOCHS;
 
   /** The kinds of a reply whose values are all {@link #PLAIN}. */

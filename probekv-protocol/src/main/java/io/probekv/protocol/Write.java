@@ -91,8 +91,8 @@ public sealed interface Write extends Operation {
       Key key,
       int currentCount,
       int stripeCount,
-      @Since(value = ClusterVersions.SECOND, revised = true) long delta,
-      @Since(value = ClusterVersions.SECOND, revised = true) long movedDelta)
+      @Since(value = ClusterVersions.SECOND, section = 3) long delta,
+      @Since(value = ClusterVersions.SECOND, section = 3) long movedDelta)
       implements Write {
     public AddStripes(Key key, int currentCount, int stripeCount) {
       this(key, currentCount, stripeCount, 0, 0);
@@ -114,7 +114,7 @@ public sealed interface Write extends Operation {
   }
 
   /** An {@link AddStripes} that also adds {@code encodedSums} to the key's {@link EpochSums}. */
-  @Since(value = ClusterVersions.SECOND, revised = true)
+  @Since(value = ClusterVersions.SECOND, section = 3)
   @Tag(4)
   record AddEpochSums(
       Key key, int currentCount, int stripeCount, long delta, long movedDelta, byte[] encodedSums)

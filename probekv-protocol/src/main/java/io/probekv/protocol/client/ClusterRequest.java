@@ -60,7 +60,7 @@ public sealed interface ClusterRequest extends Request {
   @Tag(39)
   record AcceptLoss(
       List<Integer> groupIds,
-      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true) List<String> lossIds)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) List<String> lossIds)
       implements ClusterRequest {
     /** Accepts any current loss of {@code groupIds}. */
     public AcceptLoss(List<Integer> groupIds) {

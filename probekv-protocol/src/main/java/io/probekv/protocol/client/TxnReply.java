@@ -81,7 +81,7 @@ public sealed interface TxnReply extends Reply {
   record Pong(
       int loopCount,
       @Since(value = ClusterVersions.SECOND, ignorable = true) long timestamp,
-      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           @Nullable WallClockSample wallClock)
       implements TxnReply {
     /** The timestamp of a server that has not learned the cluster's time yet. */

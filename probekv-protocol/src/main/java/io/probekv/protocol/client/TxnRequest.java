@@ -233,7 +233,7 @@ public sealed interface TxnRequest extends Request {
   @Tag(5)
   record Ping(
       @Since(value = ClusterVersions.SECOND, ignorable = true) boolean requestsTimestamp,
-      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           boolean requestsWallClock)
       implements TxnRequest {
     public Ping(boolean requestsTimestamp) {

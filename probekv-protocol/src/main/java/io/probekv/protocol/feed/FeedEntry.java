@@ -37,7 +37,7 @@ public record FeedEntry(@Fixed long timestamp, TxnId txnId, byte[] encodedConten
   public record Writes(
       List<Write> writes,
       @Since(value = ClusterVersions.SECOND, ignorable = true) long elapsedTtlMs,
-      @Since(value = ClusterVersions.SECOND, ignorable = true, revised = true) long uncountedWaitMs)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) long uncountedWaitMs)
       implements Content {
     /** Returns the writes with the TTLs that they have left at the commit. */
     public List<Write> listWritesAtCommit() {

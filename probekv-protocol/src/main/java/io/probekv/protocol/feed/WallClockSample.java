@@ -11,8 +11,7 @@ import io.probekv.protocol.wire.Since;
 public record WallClockSample(
     long timestamp,
     long offsetMicros,
-    @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
-        long uncertaintyMicros) {
+    @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) long uncertaintyMicros) {
   public WallClockSample(long timestamp, long offsetMicros) {
     this(timestamp, offsetMicros, 0);
   }

@@ -17,7 +17,7 @@ import java.util.Set;
 public record InheritedAge(
     @Fixed long age,
     List<TxnId> donors,
-    @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true) int edgeCount) {
+    @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) int edgeCount) {
   public static final InheritedAge NONE = new InheritedAge(Long.MAX_VALUE, List.of());
 
   /** An age needs several seconds for this many edges, which no cycle outlasts. */

@@ -34,8 +34,7 @@ public sealed interface PlacementMessage extends PeerMessage {
   @Tag(161)
   record FullMap(
       ClusterMap map,
-      @Since(value = ClusterVersions.SECOND, ignorable = true, revised = true)
-          boolean confirmsRemoval)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) boolean confirmsRemoval)
       implements PlacementMessage {
     public FullMap(ClusterMap map) {
       this(map, false);
@@ -116,7 +115,7 @@ public sealed interface PlacementMessage extends PeerMessage {
       long uptimeMs,
       boolean isStopping,
       List<LoopReport> loops,
-      @Since(value = ClusterVersions.SECOND, ignorable = true, revised = true)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           @Nullable ServerInfo sender)
       implements PlacementMessage {
     public List<GroupReport> listGroups() {
@@ -134,7 +133,7 @@ public sealed interface PlacementMessage extends PeerMessage {
   record ReportAccepted(
       List<MapDelta> deltas,
       List<SlowServer> slowServers,
-      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           List<Downtime> downtimes)
       implements PlacementMessage {}
 
@@ -177,8 +176,8 @@ public sealed interface PlacementMessage extends PeerMessage {
       @Fixed long timeMicros,
       boolean isSet,
       boolean requestsReply,
-      @Since(value = ClusterVersions.SECOND, ignorable = true, revised = true) long minTimeMicros,
-      @Since(value = ClusterVersions.SECOND, ignorable = true, revised = true) boolean isWaiting)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) long minTimeMicros,
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) boolean isWaiting)
       implements PlacementMessage {
     public ClockReading(long timeMicros, boolean isSet, boolean requestsReply) {
       this(timeMicros, isSet, requestsReply, 0, false);

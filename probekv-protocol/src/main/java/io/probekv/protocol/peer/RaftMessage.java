@@ -79,8 +79,7 @@ public sealed interface RaftMessage extends PeerMessage {
       int parentGroupId,
       long index,
       @Since(value = ClusterVersions.SECOND, ignorable = true) long term,
-      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
-          List<Fork> ancestors) {
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) List<Fork> ancestors) {
     /** Returns this fork, followed by the {@code ancestors}. */
     public Stream<Fork> streamForks() {
       return Stream.concat(Stream.of(new Fork(parentGroupId, index, term)), ancestors.stream());
@@ -201,7 +200,7 @@ public sealed interface RaftMessage extends PeerMessage {
       Membership committedMembership,
       Membership membership,
       boolean isConfirmedLearner,
-      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true) long learnerVoteTerm)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) long learnerVoteTerm)
       implements RaftMessage, FromIncarnation {}
 
   /**
@@ -278,9 +277,9 @@ public sealed interface RaftMessage extends PeerMessage {
       int groupId,
       @Fixed long nonce,
       @Since(value = ClusterVersions.SECOND, ignorable = true) List<SnapshotRange> ranges,
-      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           @Nullable Restoration restoration,
-      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           @Nullable LogPosition positionToRetain)
       implements RaftMessage {}
 
@@ -300,11 +299,9 @@ public sealed interface RaftMessage extends PeerMessage {
       @Nullable ShardInfo missingGroup,
       @Since(value = ClusterVersions.SECOND, ignorable = true) boolean hasState,
       @Since(value = ClusterVersions.SECOND, ignorable = true) boolean hasOverlap,
-      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
-          long retainedTimestamp,
-      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
-          boolean hasMissedSplit,
-      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) long retainedTimestamp,
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) boolean hasMissedSplit,
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           boolean supportsRetainedCopies)
       implements RaftMessage {}
 
@@ -323,7 +320,7 @@ public sealed interface RaftMessage extends PeerMessage {
       Membership membership,
       @Since(value = ClusterVersions.SECOND, ignorable = true) long lossEpoch,
       @Since(value = ClusterVersions.SECOND, ignorable = true) boolean isUnconfirmed,
-      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           List<SnapshotRange> confirmedRanges)
       implements RaftMessage {
     public Removed(int groupId, long commitIndex, Membership membership) {

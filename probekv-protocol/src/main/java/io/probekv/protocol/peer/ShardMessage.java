@@ -275,7 +275,7 @@ public sealed interface ShardMessage extends PeerMessage {
 
   /** The sender has redirected a feed reader, which may be unable to connect to the leader. */
   @Tag(114)
-  @Since(value = ClusterVersions.SECOND, revised = true)
+  @Since(value = ClusterVersions.SECOND, section = 3)
   record ReportFeedReader(int shardId, @Fixed long leaseId) implements ShardMessage {}
 
   /**

@@ -15,6 +15,9 @@ public final class ClusterVersions {
   /** The version of release 1.1.0. */
   public static final int SECOND = 2;
 
+  /** The version of release 1.2.0. */
+  public static final int THIRD = 3;
+
   private ClusterVersions() {}
 
   public static String getReleaseName() {
@@ -28,6 +31,6 @@ public final class ClusterVersions {
   }
 
   public static int getNewestSupported() {
-    return SECOND;
+    return THIRD;
   }
 }

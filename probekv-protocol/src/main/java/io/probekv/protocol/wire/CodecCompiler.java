@@ -93,21 +93,21 @@ final class CodecCompiler {
 
   private static TypeCodec compileEnum(Class<?> type) {
     Object[] constants = type.getEnumConstants();
-    Map<Object, Integer> versions = new HashMap<>();
+    Map<Object, Integer> sections = new HashMap<>();
     for (Object constant : constants) {
       try {
         Since since = type.getField(((Enum<?>) constant).name()).getAnnotation(Since.class);
         if (since != null) {
-          versions.put(constant, EnvelopeVersions.getAdditionVersion(since));
+          sections.put(constant, Addition.getSection(since));
         }
       } catch (NoSuchFieldException e) {
         throw new IllegalArgumentException("cannot access " + constant, e);
       }
     }
     TypeCodec codec = bindValueCodec("Enum", constants);
-    return versions.isEmpty()
+    return sections.isEmpty()
         ? codec
-        : bindValueCodec("ExtendedEnum", new ValueCodecs.ExtendedEnum(versions, codec.eraseType()));
+        : bindValueCodec("ExtendedEnum", new ValueCodecs.ExtendedEnum(sections, codec.eraseType()));
   }
 
   /** Returns {@code codec} itself unless {@code element} has a {@link Since}. */
@@ -116,9 +116,7 @@ final class CodecCompiler {
     return since == null
         ? codec
         : bindValueCodec(
-            name,
-            new Addition(
-                EnvelopeVersions.getAdditionVersion(since), since.ignorable(), codec.eraseType()));
+            name, new Addition(Addition.getSection(since), since.ignorable(), codec.eraseType()));
   }
 
   private static TypeCodec compileComponent(AnnotatedType type) {

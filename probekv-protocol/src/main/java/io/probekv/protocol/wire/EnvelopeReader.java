@@ -8,23 +8,23 @@ final class EnvelopeReader {
   /** What an omitted section holds. It exceeds the default of any one component. */
   private static final byte[] ZEROS = new byte[1024];
 
-  private final int maxVersion;
+  private final int maxSection;
   private final WireReader body;
-  private final Map<Integer, WireReader> sectionsByVersion = new HashMap<>();
+  private final Map<Integer, WireReader> sectionsByNumber = new HashMap<>();
 
   /** Consumes one envelope from {@code input}, which is just after the marker. */
   EnvelopeReader(WireReader input, int maxClusterVersion) {
-    maxVersion = EnvelopeVersions.computeMaxVersion(maxClusterVersion);
-    int requiredVersion = input.readVarInt();
-    if (Integer.compareUnsigned(requiredVersion, maxVersion) > 0) {
-      throw new UnsupportedVersionException(requiredVersion, maxVersion);
+    maxSection = Addition.getLastSection(maxClusterVersion);
+    int requiredSection = input.readVarInt();
+    if (Integer.compareUnsigned(requiredSection, maxSection) > 0) {
+      throw new UnsupportedVersionException(requiredSection, maxSection);
     }
-    body = initializeSection(input.readSlice(), ClusterVersions.FIRST);
+    body = initializeSection(input.readSlice(), Addition.BODY_SECTION);
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
-      int version = input.readVarInt();
+      int number = input.readVarInt();
       WireReader section = input.readSlice();
-      if (version > ClusterVersions.FIRST && version <= maxVersion) {
-        sectionsByVersion.put(version, initializeSection(section, version));
+      if (number > Addition.BODY_SECTION && number <= maxSection) {
+        sectionsByNumber.put(number, initializeSection(section, number));
       }
     }
   }
@@ -36,37 +36,37 @@ final class EnvelopeReader {
   Object readValue(TypeCodec codec) {
     Object value = codec.readValue(body);
     if (body.hasRemaining()
-        || sectionsByVersion.values().stream().anyMatch(WireReader::hasRemaining)) {
+        || sectionsByNumber.values().stream().anyMatch(WireReader::hasRemaining)) {
       throw new MalformedMessageException("the envelope has bytes that belong to no component");
     }
     return value;
   }
 
   static Object readComponent(Addition addition, WireReader input) {
-    if (addition.version() <= input.sectionVersion) {
+    if (addition.section() <= input.sectionNumber) {
       return addition.codec().readValue(input);
     }
     WireReader section =
-        input.envelope == null ? null : input.envelope.sectionsByVersion.get(addition.version());
+        input.envelope == null ? null : input.envelope.sectionsByNumber.get(addition.section());
     if (section == null) {
       section = new WireReader(ZEROS);
       section.envelope = input.envelope;
-      section.sectionVersion = addition.version();
+      section.sectionNumber = addition.section();
     }
     return addition.codec().readValue(section);
   }
 
-  /** Refuses a variant or constant of {@code version} that its sender did not declare. */
-  static void requireVersion(WireReader input, int version) {
-    int maxVersion = input.envelope == null ? ClusterVersions.FIRST : input.envelope.maxVersion;
-    if (version > Math.max(maxVersion, input.sectionVersion)) {
-      throw new UnsupportedVersionException(version, maxVersion);
+  /** Refuses a variant or constant of section {@code number} that its sender did not declare. */
+  static void requireSection(WireReader input, int number) {
+    int maxSection = input.envelope == null ? Addition.BODY_SECTION : input.envelope.maxSection;
+    if (number > Math.max(maxSection, input.sectionNumber)) {
+      throw new UnsupportedVersionException(number, maxSection);
     }
   }
 
-  private WireReader initializeSection(WireReader section, int version) {
+  private WireReader initializeSection(WireReader section, int number) {
     section.envelope = this;
-    section.sectionVersion = version;
+    section.sectionNumber = number;
     return section;
   }
 }

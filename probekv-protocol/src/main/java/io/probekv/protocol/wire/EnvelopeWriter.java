@@ -8,38 +8,40 @@ import java.util.TreeMap;
  * Collects the {@link Since} additions of one value, and wraps the value in an envelope if it uses
  * any.
  *
- * <p>An envelope is a marker, the least version that a reader needs, the body, and a count of
- * sections, each after its version. The body is the value without added components. A section has
+ * <p>An envelope is a marker, the last section that a reader must know, the body, and a count of
+ * sections, each after its number. The body is the value without added components. A section has
  * the components that its version added, in the order of traversal. Every default is encoded as
  * zero bytes, so a section of only zeros is omitted.
  */
 final class EnvelopeWriter {
   private static final int INITIAL_SECTION_BYTES = 32;
 
-  private final Map<Integer, WireWriter> sectionsByVersion = new TreeMap<>();
-  private int requiredVersion = ClusterVersions.FIRST;
+  private final Map<Integer, WireWriter> sectionsByNumber = new TreeMap<>();
+  private int requiredSection = Addition.BODY_SECTION;
 
   static void writeComponent(Addition addition, WireWriter output, Object value) {
     // Inside a component of this or a later version, every reader knows the addition.
-    if (addition.version() <= output.sectionVersion) {
+    if (addition.section() <= output.sectionNumber) {
       addition.codec().writeValue(output, value);
       return;
     }
     EnvelopeWriter envelope = output.getOrCreateEnvelope();
     WireWriter section =
-        envelope.sectionsByVersion.computeIfAbsent(addition.version(), envelope::createSection);
+        envelope.sectionsByNumber.computeIfAbsent(addition.section(), envelope::createSection);
     int startOffset = section.size();
     addition.codec().writeValue(section, value);
     if (!addition.isIgnorable() && hasNonZeroByte(section, startOffset)) {
-      requireVersion(output, addition.version());
+      requireSection(output, addition.section());
     }
   }
 
-  /** Records that only a reader of at least {@code version} can read what {@code output} has. */
-  static void requireVersion(WireWriter output, int version) {
-    if (version > output.sectionVersion) {
+  /**
+   * Records that only a reader that knows section {@code number} can read what {@code output} has.
+   */
+  static void requireSection(WireWriter output, int number) {
+    if (number > output.sectionNumber) {
       EnvelopeWriter envelope = output.getOrCreateEnvelope();
-      envelope.requiredVersion = Math.max(envelope.requiredVersion, version);
+      envelope.requiredSection = Math.max(envelope.requiredSection, number);
     }
   }
 
@@ -48,29 +50,29 @@ final class EnvelopeWriter {
    * addition or itself starts with {@code marker}.
    */
   void wrapBody(WireWriter output, int startOffset, byte[] marker) {
-    sectionsByVersion.values().removeIf(section -> !hasNonZeroByte(section, 0));
-    if (sectionsByVersion.isEmpty()
-        && requiredVersion == ClusterVersions.FIRST
+    sectionsByNumber.values().removeIf(section -> !hasNonZeroByte(section, 0));
+    if (sectionsByNumber.isEmpty()
+        && requiredSection == Addition.BODY_SECTION
         && !output.hasBytesAt(startOffset, marker)) {
       return;
     }
     byte[] body = Arrays.copyOfRange(output.getBuffer(), startOffset, output.size());
     output.truncate(startOffset);
     output.writeRaw(marker, 0, marker.length);
-    output.writeVarInt(requiredVersion);
+    output.writeVarInt(requiredSection);
     output.writeBytes(body);
-    output.writeVarInt(sectionsByVersion.size());
-    sectionsByVersion.forEach(
-        (version, section) -> {
-          output.writeVarInt(version);
+    output.writeVarInt(sectionsByNumber.size());
+    sectionsByNumber.forEach(
+        (number, section) -> {
+          output.writeVarInt(number);
           output.writeBytes(section.toByteArray());
         });
   }
 
-  private WireWriter createSection(int version) {
+  private WireWriter createSection(int number) {
     WireWriter section = new WireWriter(INITIAL_SECTION_BYTES);
     section.envelope = this;
-    section.sectionVersion = version;
+    section.sectionNumber = number;
     return section;
   }
 

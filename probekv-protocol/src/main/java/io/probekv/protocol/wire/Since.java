@@ -20,10 +20,10 @@ public @interface Since {
   int value();
 
   /**
-   * Must be set on each addition to version 2 that commit 575246bb lacks. That build also writes
-   * version 2, and treats such an addition as one of a later version.
+   * The section of the envelope, or 0 for that of the cluster version. Only cluster version 2 has
+   * two sections, so new additions omit it.
    */
-  boolean revised() default false;
+  int section() default 0;
 
   /**
    * For a component: whether an older reader may skip it. Otherwise that reader throws {@link

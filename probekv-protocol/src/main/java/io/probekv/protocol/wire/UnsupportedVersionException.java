@@ -4,13 +4,12 @@ package io.probekv.protocol.wire;
 public final class UnsupportedVersionException extends MalformedMessageException {
   private static final long serialVersionUID = 1;
 
-  /** Both parameters are {@link EnvelopeVersions}. */
-  UnsupportedVersionException(int requiredVersion, int maxVersion) {
+  UnsupportedVersionException(int requiredSection, int maxSection) {
     super(
         "the value needs cluster version "
-            + Integer.toUnsignedString(EnvelopeVersions.toClusterVersion(requiredVersion))
+            + Integer.toUnsignedString(Addition.getClusterVersion(requiredSection))
             + ", but its reader is at version "
-            + EnvelopeVersions.toClusterVersion(maxVersion)
+            + Addition.getClusterVersion(maxSection)
             + "; upgrade the reader, and for a server run 'probekv upgrade finalize'");
   }
 }

@@ -26,10 +26,10 @@ final class ValueCodecs {
         }
       };
 
-  /** An enum whose constants in {@code versions} have a {@link Since}. */
-  record ExtendedEnum(Map<Object, Integer> versions, TypeCodec codec) {
-    int getVersion(Object constant) {
-      return versions.getOrDefault(constant, ClusterVersions.FIRST);
+  /** An enum whose constants in {@code sections} have a {@link Since}. */
+  record ExtendedEnum(Map<Object, Integer> sections, TypeCodec codec) {
+    int getSection(Object constant) {
+      return sections.getOrDefault(constant, Addition.BODY_SECTION);
     }
   }
 
@@ -92,23 +92,23 @@ final class ValueCodecs {
   }
 
   static void writeExtendedEnum(ExtendedEnum type, WireWriter output, Object value) {
-    EnvelopeWriter.requireVersion(output, type.getVersion(value));
+    EnvelopeWriter.requireSection(output, type.getSection(value));
     type.codec().writeValue(output, value);
   }
 
   static Object readExtendedEnum(ExtendedEnum type, WireReader input) {
     Object value = type.codec().readValue(input);
-    EnvelopeReader.requireVersion(input, type.getVersion(value));
+    EnvelopeReader.requireSection(input, type.getSection(value));
     return value;
   }
 
   static void writeAddedVariant(Addition addition, WireWriter output, Object value) {
-    EnvelopeWriter.requireVersion(output, addition.version());
+    EnvelopeWriter.requireSection(output, addition.section());
     addition.codec().writeValue(output, value);
   }
 
   static Object readAddedVariant(Addition addition, WireReader input) {
-    EnvelopeReader.requireVersion(input, addition.version());
+    EnvelopeReader.requireSection(input, addition.section());
     return addition.codec().readValue(input);
   }
 

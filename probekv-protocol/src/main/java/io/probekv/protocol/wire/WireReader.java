@@ -21,7 +21,7 @@ public final class WireReader {
   /** The envelope whose body or section this reader reads, or null outside one. */
   @Nullable EnvelopeReader envelope;
 
-  int sectionVersion = ClusterVersions.FIRST;
+  int sectionNumber = Addition.BODY_SECTION;
 
   public WireReader(byte[] buffer) {
     this(buffer, 0, buffer.length);

@@ -21,8 +21,8 @@ public final class WireWriter {
   /** The additions of the value that is being written, or null if it has met none. */
   @Nullable EnvelopeWriter envelope;
 
-  /** The version of the envelope's section that this buffer holds. */
-  int sectionVersion = ClusterVersions.FIRST;
+  /** The number of the envelope's section that this buffer holds. */
+  int sectionNumber = Addition.BODY_SECTION;
 
   public WireWriter(int initialCapacity) {
     buffer = new byte[initialCapacity];

@@ -46,9 +46,8 @@ record MembershipFile(
       ServerInfo server,
       ClusterMap map,
       BootstrapPlan plan,
-      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true) int writerVersion,
-      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
-          long markerTimeNanos) {}
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) int writerVersion,
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) long markerTimeNanos) {}
 
   private static final String FILE_NAME = "membership";
 

@@ -62,9 +62,9 @@ public final class PlacementGroup implements StateMachine {
       int nextShardId,
       int initialServerCount,
       int initialShardCount,
-      @Since(value = ClusterVersions.SECOND, ignorable = true, revised = true)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           List<Integer> skippedServerIds,
-      @Since(value = ClusterVersions.SECOND, ignorable = true, revised = true)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           long survivingMapVersion) {
     int getFreeServerId() {
       return computeIdAfter(skippedServerIds.stream(), nextServerId);
@@ -75,7 +75,7 @@ public final class PlacementGroup implements StateMachine {
       int clusterVersion,
       MapDelta delta,
       int nextShardId,
-      @Since(value = ClusterVersions.SECOND, revised = true) int skippedServerIdCount) {}
+      @Since(value = ClusterVersions.SECOND, section = 3) int skippedServerIdCount) {}
 
   private final Loop loop;
   private final ReplicatedLog log;

@@ -25,8 +25,8 @@ public record ReplicaHistory(
     @Nullable Removed removal,
     List<Incarnation> ownIncarnations,
     @Nullable ForkPoint forkPoint,
-    @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true) long learnerVoteTerm,
-    @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+    @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) long learnerVoteTerm,
+    @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
         @Nullable ListedCopy listedCopy) {
   /**
    * A log that ends at {@code position}, or if that is empty, a retained copy of {@code timestamp}.

@@ -41,9 +41,9 @@ public record ReplicaRecord(
     @Nullable ForkPoint forkPoint,
     List<Incarnation> inheritedIncarnations,
     @Nullable List<KeyRange> partialRanges,
-    @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+    @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
         @Nullable RetainedCopy retainedCopy,
-    @Since(value = ClusterVersions.SECOND, revised = true) boolean isCopyAccepted) {
+    @Since(value = ClusterVersions.SECOND, section = 3) boolean isCopyAccepted) {
   /**
    * A state that is kept in case it is the last one. Only an accepted loss puts it to use.
    *

@@ -124,9 +124,9 @@ public sealed interface ShardCommand {
   @Tag(4)
   record RaiseCeiling(
       @Fixed long timestamp,
-      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           @Nullable ServedSlots servedSlots,
-      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           @Nullable ClockReading clockReading)
       implements ShardCommand {
     public RaiseCeiling(long timestamp, @Nullable ServedSlots servedSlots) {
@@ -151,7 +151,7 @@ public sealed interface ShardCommand {
   record Split(
       int splitSlot,
       int childShardId,
-      @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           @Nullable ForkIncarnations incarnations)
       implements ShardCommand {
     public Split(int splitSlot, int childShardId) {

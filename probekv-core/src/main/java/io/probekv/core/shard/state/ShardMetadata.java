@@ -28,9 +28,9 @@ record ShardMetadata(
     List<ShardCommand.Outcome> unloggedOutcomes,
     List<ShardCommand.Fence> fences,
     @Since(ClusterVersions.SECOND) List<StripedKey> confirmedStripes,
-    @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+    @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
         List<ShardCommand.ServedSlots> servedSlots,
-    @Since(value = ClusterVersions.SECOND, revised = true, ignorable = true)
+    @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
         List<Long> exemptStartTimestamps) {
   static final int FORMAT_VERSION = 3;
   static final String DIRECTORY = "shard";
