@@ -10,6 +10,7 @@
   <modules>
     <module>probekv-protocol</module>
     <module>probekv-core</module>
+    <module>probekv-resp</module>
     <module>probekv-transport</module>
     <module>probekv-client</module>
     <module>probekv-server</module>
@@ -73,6 +74,11 @@
       <dependency>
         <groupId>io.probekv</groupId>
         <artifactId>probekv-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.probekv</groupId>
+        <artifactId>probekv-resp</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

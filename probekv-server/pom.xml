@@ -7,12 +7,16 @@
     <version>1.2.0</version>
   </parent>
   <artifactId>probekv-server</artifactId>
-  <description>Transport, files, RocksDB, RESP, HTTP and wiring</description>
+  <description>Transport, files, RocksDB, RESP sockets, HTTP and wiring</description>
 
   <dependencies>
     <dependency>
       <groupId>io.probekv</groupId>
       <artifactId>probekv-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.probekv</groupId>
+      <artifactId>probekv-resp</artifactId>
     </dependency>
     <dependency>
       <groupId>io.probekv</groupId>

@@ -1,7 +1,7 @@
 package io.probekv.cli;
 
+import io.probekv.core.auth.Role;
 import io.probekv.server.security.CredentialDirectory;
-import io.probekv.server.security.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -26,6 +26,7 @@ final class LayeringTest {
           .importPackages("io.probekv");
   private static final Map<String, Set<String>> ALLOWED_CORE_DEPENDENCIES =
       Map.ofEntries(
+          Map.entry("auth", Set.of()),
           Map.entry("collection", Set.of()),
           Map.entry("runtime", Set.of("flow")),
           Map.entry("storage", Set.of("runtime")),
@@ -62,14 +63,14 @@ final class LayeringTest {
                   "stripe",
                   "txn")));
   private static final String[] DETERMINISTIC_PACKAGES = {
-    "io.probekv.core..", "io.probekv.protocol.."
+    "io.probekv.core..", "io.probekv.protocol..", "io.probekv.resp.."
   };
 
   @Test
   void modulesDependOnlyOnLowerLayers() {
     var layers = layeredArchitecture().consideringOnlyDependenciesInLayers();
     for (String name :
-        List.of("protocol", "core", "transport", "client", "server", "bench", "cli")) {
+        List.of("protocol", "core", "resp", "transport", "client", "server", "bench", "cli")) {
       layers = layers.layer(name).definedBy("io.probekv." + name + "..");
     }
     layers
@@ -77,21 +78,24 @@ final class LayeringTest {
         .mayNotAccessAnyLayer()
         .whereLayer("core")
         .mayOnlyAccessLayers("protocol")
+        .whereLayer("resp")
+        .mayOnlyAccessLayers("protocol", "core")
         .whereLayer("transport")
         .mayOnlyAccessLayers("protocol")
         .whereLayer("client")
         .mayOnlyAccessLayers("protocol", "transport")
         .whereLayer("server")
-        .mayOnlyAccessLayers("protocol", "core", "transport")
+        .mayOnlyAccessLayers("protocol", "core", "resp", "transport")
         .whereLayer("bench")
         .mayOnlyAccessLayers("protocol", "transport", "client")
         .check(CLASSES);
   }
 
   @Test
-  void coreServerAndBenchPackagesHaveNoCycles() {
+  void packagesHaveNoCycles() {
     for (String pattern :
-        List.of("core.(*)..", "core.(**)", "server.(*)..", "server.(**)", "bench.(**)")) {
+        List.of(
+            "core.(*)..", "core.(**)", "resp.(**)", "server.(*)..", "server.(**)", "bench.(**)")) {
       slices().matching("io.probekv." + pattern).should().beFreeOfCycles().check(CLASSES);
     }
   }
@@ -141,11 +145,25 @@ final class LayeringTest {
         .resideInAnyPackage(DETERMINISTIC_PACKAGES)
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("io.netty..", "java.net..", "java.nio.file..", "java.nio.channels..")
+        .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..")
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching("io\\.netty\\.(?!buffer\\.ByteBuf$).*")
         .orShould()
         .dependOnClassesThat()
         .haveNameMatching(
             "java\\..*\\.(Thread|ThreadLocalRandom|SecureRandom|File|CompletableFuture|\\w+Executor.*|Executor.+|ForkJoin.*)")
+        .check(CLASSES);
+  }
+
+  @Test
+  void coreAndProtocolUseNoNettyBuffers() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.probekv.core..", "io.probekv.protocol..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.netty..")
         .check(CLASSES);
   }
 

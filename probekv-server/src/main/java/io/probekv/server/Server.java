@@ -6,6 +6,7 @@ import io.probekv.core.node.Node;
 import io.probekv.core.node.ServerContext;
 import io.probekv.core.placement.ActiveVersion;
 import io.probekv.core.runtime.PauseMonitor;
+import io.probekv.core.txn.Coordinator;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.InspectRequest;
@@ -313,7 +314,7 @@ public final class Server {
     if (identityReply != null) {
       onReply.accept(identityReply);
     } else if (runningInspector == null) {
-      onReply.accept(LoopContext.NOT_STARTED);
+      onReply.accept(Coordinator.NOT_STARTED);
     } else if (request instanceof ClusterRequest clusterRequest) {
       getNode(context).handleClusterRequest(clusterRequest, onReply);
     } else {

@@ -33,6 +33,12 @@ import org.jspecify.annotations.Nullable;
  * outcome.
  */
 public final class Coordinator {
+  /** The reply to any request that needs the state machines before they run. */
+  public static final Reply.Failure NOT_STARTED =
+      Reply.Failure.of(
+          ErrorCode.UNAVAILABLE,
+          "the server is starting, or is not yet a member of a cluster (see 'probekv init')");
+
   private final CoordinatorContext context;
   private final TransactionTable table;
   private final ResponseHandler responseHandler;

@@ -4,7 +4,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
+import io.probekv.core.auth.Grant;
+import io.probekv.core.auth.Role;
 import io.probekv.core.txn.ClientSession;
+import io.probekv.core.txn.Coordinator;
 import io.probekv.core.txn.lifecycle.ClientOrigin;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Limits;
@@ -23,8 +26,6 @@ import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.WireReader;
 import io.probekv.protocol.wire.WireWriter;
 import io.probekv.server.loop.FatalErrors;
-import io.probekv.server.security.Grant;
-import io.probekv.server.security.Role;
 import io.probekv.transport.Addresses;
 import io.probekv.transport.FrameWriter;
 import java.util.ArrayDeque;
@@ -255,7 +256,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         session = openSession();
       }
       if (session == null) {
-        sendReply(requestId, LoopContext.NOT_STARTED);
+        sendReply(requestId, Coordinator.NOT_STARTED);
       } else if (request instanceof TxnRequest.Execute execute) {
         session.startExecution(requestId, execute, context.getUnreadMs());
       } else {

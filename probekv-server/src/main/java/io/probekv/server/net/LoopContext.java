@@ -2,7 +2,6 @@ package io.probekv.server.net;
 
 import io.probekv.core.runtime.PauseMonitor;
 import io.probekv.core.txn.Coordinator;
-import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
@@ -16,12 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the connections of one loop use of the server. */
 public final class LoopContext {
-  /** The reply to any request that needs the state machines before they run. */
-  public static final Reply.Failure NOT_STARTED =
-      Reply.Failure.of(
-          ErrorCode.UNAVAILABLE,
-          "the server is starting, or is not yet a member of a cluster (see 'probekv init')");
-
   /** The parts that exist once the server is a member of a cluster. */
   public record Member(
       long clusterId,

@@ -1,11 +1,11 @@
 package io.probekv.server.resp;
 
 import io.netty.channel.Channel;
+import io.probekv.core.auth.Grant;
 import io.probekv.protocol.wire.MalformedMessageException;
+import io.probekv.resp.command.ConnectionCommands;
 import io.probekv.server.net.ChannelErrors;
-import io.probekv.server.resp.command.ConnectionCommands;
 import io.probekv.server.security.Authenticator;
-import io.probekv.server.security.Grant;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.Future;

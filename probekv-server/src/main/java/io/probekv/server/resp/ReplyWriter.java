@@ -2,8 +2,8 @@ package io.probekv.server.resp;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.probekv.resp.codec.RespValue;
 import io.probekv.server.net.ChannelErrors;
-import io.probekv.server.resp.codec.RespValue;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes one connection's replies into chunks, and counts their memory until they are sent. */

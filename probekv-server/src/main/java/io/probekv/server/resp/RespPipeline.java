@@ -3,10 +3,11 @@ package io.probekv.server.resp;
 import io.netty.channel.ChannelPipeline;
 import io.probekv.core.node.Node;
 import io.probekv.protocol.peer.TokenMessage;
+import io.probekv.resp.StartGate;
+import io.probekv.resp.attempt.SessionAccess;
+import io.probekv.resp.scheduling.RespService;
 import io.probekv.server.loop.ServerLoop;
 import io.probekv.server.net.LoopContext;
-import io.probekv.server.resp.attempt.SessionAccess;
-import io.probekv.server.resp.scheduling.RespService;
 import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,2 @@
-/**
- * Serves the Redis wire protocol: reads each connection and turns its commands into scheduled jobs.
- * No sub-package depends on this one.
- */
+/** The Netty handlers that connect RESP sockets to {@link io.probekv.resp}. */
 package io.probekv.server.resp;

@@ -5,6 +5,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.probekv.core.auth.Grant;
+import io.probekv.core.auth.PasswordVerifier;
+import io.probekv.core.auth.Role;
 import io.probekv.protocol.Printable;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.transport.ConnectionOptions;
@@ -30,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * A server's TLS configuration, and the mapping from certificates and passwords to roles. It
  * follows changes to its files. Thread-safe.
  */
-public final class Authenticator {
+public final class Authenticator implements PasswordVerifier {
   /** No TLS: every connection has every permission. */
   public static final Authenticator INSECURE = new Authenticator(null);
 
@@ -163,10 +166,10 @@ public final class Authenticator {
     return user.isEmpty() ? null : getUsers().findGrant(user);
   }
 
-  /** Returns the grant of {@code user}, or null if {@code password} is wrong. */
+  @Override
   public @Nullable Grant authenticate(String user, byte[] password) {
     if (watcher == null) {
-      return new Grant(user, Role.SERVER, "");
+      return ACCEPT_ALL.authenticate(user, password);
     }
     UserFile users = getUsers();
     if (users.authenticate(user, password) == null) {

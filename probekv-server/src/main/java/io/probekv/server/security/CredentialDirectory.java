@@ -1,5 +1,6 @@
 package io.probekv.server.security;
 
+import io.probekv.core.auth.Role;
 import io.probekv.transport.PemFiles;
 import java.io.IOException;
 import java.nio.file.Files;

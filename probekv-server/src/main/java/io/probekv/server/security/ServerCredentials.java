@@ -5,6 +5,7 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.probekv.core.auth.Role;
 import io.probekv.transport.ClientTls;
 import io.probekv.transport.PemFiles;
 import java.io.IOException;

@@ -1,5 +1,7 @@
 package io.probekv.server.security;
 
+import io.probekv.core.auth.Grant;
+import io.probekv.core.auth.Role;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -7,7 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.probekv.server.resp.codec.RespValue;
+import io.probekv.resp.codec.RespValue;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;

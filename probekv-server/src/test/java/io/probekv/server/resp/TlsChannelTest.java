@@ -9,7 +9,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
-import io.probekv.server.resp.codec.RespValue;
+import io.probekv.resp.codec.RespValue;
 import io.probekv.server.security.Authenticator;
 import io.probekv.server.security.CredentialDirectory;
 import java.io.IOException;

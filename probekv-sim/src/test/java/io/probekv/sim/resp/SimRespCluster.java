@@ -1,18 +1,18 @@
 package io.probekv.sim.resp;
 
+import io.probekv.core.auth.PasswordVerifier;
+import io.probekv.core.auth.Role;
 import io.probekv.core.node.Node;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.peer.TokenMessage;
-import io.probekv.server.resp.CommandInterpreter;
-import io.probekv.server.resp.attempt.SessionAccess;
-import io.probekv.server.resp.codec.RespCommand;
-import io.probekv.server.resp.codec.RespValue;
-import io.probekv.server.resp.command.ConnectionCommands;
-import io.probekv.server.resp.scheduling.JobScheduler;
-import io.probekv.server.resp.scheduling.RespService;
-import io.probekv.server.security.Authenticator;
-import io.probekv.server.security.Role;
+import io.probekv.resp.CommandInterpreter;
+import io.probekv.resp.attempt.SessionAccess;
+import io.probekv.resp.codec.RespCommand;
+import io.probekv.resp.codec.RespValue;
+import io.probekv.resp.command.ConnectionCommands;
+import io.probekv.resp.scheduling.JobScheduler;
+import io.probekv.resp.scheduling.RespService;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.SimProcess;
 import io.probekv.sim.Simulator;
@@ -174,7 +174,7 @@ final class SimRespCluster {
       service = servicesByServerId.get(process.getServerId()).get(loopIndex);
       long connectionId = simulator.getRandom().nextLong();
       ConnectionCommands commands =
-          new ConnectionCommands(Authenticator.INSECURE, connectionId, "");
+          new ConnectionCommands(PasswordVerifier.ACCEPT_ALL, connectionId, "");
       commands.setUser("default", role);
       scheduler = new JobScheduler(service, connectionId, this);
       interpreter = new CommandInterpreter(commands, service.getAgeClock(), scheduler);

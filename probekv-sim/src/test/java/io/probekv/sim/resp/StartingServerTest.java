@@ -2,7 +2,7 @@ package io.probekv.sim.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.server.resp.StartGate;
+import io.probekv.resp.StartGate;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.SimProcess;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.probekv.sim.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.auth.Role;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.TokenMessage;
-import io.probekv.server.security.Role;
 import io.probekv.sim.resp.SimRespCluster.Client;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,0 +1,2 @@
+/** Parses RESP commands and their arguments, and encodes replies. */
+package io.probekv.resp.codec;

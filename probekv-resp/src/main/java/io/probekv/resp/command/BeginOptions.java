@@ -1,0 +1,85 @@
+package io.probekv.resp.command;
+
+import io.probekv.protocol.IdempotencyRecord;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.peer.TokenMessage;
+import io.probekv.resp.codec.ArgumentReader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The arguments of {@code TXN.BEGIN}.
+ *
+ * @param recordTtlMs the lifetime of the idempotency record, or 0 to keep it forever
+ * @param digest identifies the request in that record, or is empty
+ * @param firstRead may have no keys
+ */
+public record BeginOptions(
+    TxnOptions attemptOptions,
+    @Nullable Key idempotencyKey,
+    long recordTtlMs,
+    byte[] digest,
+    TokenMessage.Read firstRead) {
+  /** Returns whether the command itself takes locks. */
+  public boolean takesLocks() {
+    return idempotencyKey != null || !(attemptOptions.readOnly() || firstRead.keys().isEmpty());
+  }
+
+  /**
+   * Returns the options that an open transaction retains. No budget is charged for the omitted
+   * keys.
+   */
+  public BeginOptions withoutFirstRead() {
+    return new BeginOptions(
+        attemptOptions,
+        idempotencyKey,
+        recordTtlMs,
+        digest,
+        new TokenMessage.Read(false, List.of()));
+  }
+
+  /** The attempt has {@code newAge}, unless it is read-only or inherits an age. */
+  static BeginOptions parseOptions(ArgumentReader arguments, long newAge, String defaultLabel) {
+    boolean readOnly = false;
+    Key idempotencyKey = null;
+    String label = defaultLabel;
+    long inheritedAge = 0;
+    int lockTimeoutMs = 0;
+    int timeoutMs = 0;
+    long recordTtlMs = 0;
+    byte[] digest = IdempotencyRecord.NO_DIGEST;
+    TokenMessage.Read firstRead = new TokenMessage.Read(false, List.of());
+    while (arguments.hasNext()) {
+      String option = arguments.readKeyword("option");
+      switch (option) {
+        case "READONLY" -> readOnly = true;
+        case "IDEMPOTENCY" -> idempotencyKey = arguments.readKey();
+        case "EX", "PX" -> recordTtlMs = arguments.readTtlMs(option);
+        case "DIGEST" -> digest = arguments.readDigest();
+        case "LABEL" -> label = arguments.readText("label");
+        case "LOCKTIMEOUT" -> lockTimeoutMs = arguments.readPositiveInt(option);
+        case "TIMEOUT" -> timeoutMs = arguments.readPositiveInt(option);
+        case "RETRY" -> inheritedAge = arguments.readToken().age();
+        case "GET", "GETFORUPDATE" ->
+            firstRead = new TokenMessage.Read(!option.equals("GET"), arguments.readKeys());
+        default -> throw arguments.createUnexpectedArgumentError();
+      }
+    }
+    if (idempotencyKey == null && (recordTtlMs != 0 || digest.length > 0)) {
+      throw arguments.createError("EX, PX and DIGEST need IDEMPOTENCY");
+    }
+    if (idempotencyKey != null && readOnly) {
+      throw arguments.createError(
+          "IDEMPOTENCY writes a record, so it cannot be combined with READONLY");
+    }
+    long age = readOnly ? 0 : inheritedAge > 0 ? inheritedAge : newAge;
+    return new BeginOptions(
+        new TxnOptions(
+            readOnly, age, lockTimeoutMs, label, idempotencyKey != null, false, timeoutMs),
+        idempotencyKey,
+        recordTtlMs,
+        digest,
+        firstRead);
+  }
+}

@@ -1,0 +1,183 @@
+package io.probekv.resp.token;
+
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.peer.TokenMessage;
+import io.probekv.protocol.peer.TxnToken;
+import io.probekv.resp.attempt.ClientIdentity;
+import io.probekv.resp.attempt.CoordinatorAccess;
+import io.probekv.resp.command.BeginOptions;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tokens that one loop owns: its open transactions, which the coordinator's admission bounds,
+ * and the most recent outcomes.
+ */
+public final class TokenTable {
+  /** About 50,000 outcomes. A resend of an older commit gets {@code OUTCOME_UNKNOWN}. */
+  private static final int MAX_OUTCOME_BYTES = 8 << 20;
+
+  private static final TokenMessage.Step CLOSE_ROLLBACK =
+      new TokenMessage.Rollback(
+          Reply.Failure.of(
+              ErrorCode.UNAVAILABLE,
+              "the transaction was rolled back, because the connection of its latest command"
+                  + " was lost"));
+
+  private final CoordinatorAccess.Factory attempts;
+  private final Loop loop;
+  private final Map<TxnToken, TokenTransaction> transactions = new LinkedHashMap<>();
+  private final Long2ObjectOpenHashMap<Set<TokenTransaction>> transactionsByConnectionId =
+      new Long2ObjectOpenHashMap<>();
+  private final Object2ObjectLinkedOpenHashMap<TxnToken, TokenOutcome> outcomes =
+      new Object2ObjectLinkedOpenHashMap<>();
+  private long outcomeBytes;
+
+  public TokenTable(CoordinatorAccess.Factory attempts, Loop loop) {
+    this.loop = loop;
+    this.attempts = attempts;
+  }
+
+  void beginTransaction(
+      long connectionId,
+      ClientIdentity client,
+      TxnToken token,
+      BeginOptions options,
+      long commandAgeMs,
+      Consumer<Reply> callback) {
+    TokenTransaction transaction =
+        new TokenTransaction(
+            attempts.createAttempt(client),
+            loop,
+            client.user(),
+            options,
+            outcome -> recordOutcome(token, outcome));
+    transactions.put(token, transaction);
+    attachTransaction(transaction, connectionId);
+    transaction.begin(options.firstRead(), commandAgeMs, callback);
+  }
+
+  /** Runs {@code step}. {@code callback} runs once, possibly inside this call. */
+  void executeStep(
+      long connectionId,
+      String user,
+      TxnToken token,
+      TokenMessage.Step step,
+      Consumer<Reply> callback) {
+    TokenTransaction transaction = transactions.get(token);
+    if (transaction != null && transaction.user.equals(user)) {
+      if (transaction.connectionId != connectionId) {
+        if (step instanceof TokenMessage.Rollback rollback && rollback.isOnlyForBlocker()) {
+          callback.accept(
+              Reply.Failure.of(ErrorCode.ERR, "the token has moved to another connection"));
+          return;
+        }
+        detachTransaction(transaction);
+        attachTransaction(transaction, connectionId);
+      }
+      transaction.submitStep(step, callback);
+      return;
+    }
+    TokenOutcome outcome = outcomes.get(token);
+    if (outcome != null && outcome.user().equals(user)) {
+      callback.accept(outcome.answerStep(step));
+    } else if (transaction != null || outcome != null) {
+      callback.accept(
+          Reply.Failure.of(ErrorCode.ERR, "permission denied: the token belongs to another user"));
+    } else {
+      callback.accept(
+          TokenOutcome.answerUnknown(
+              step, "the token is not known: its server has restarted, or it ended long ago"));
+    }
+  }
+
+  /** Returns whether {@code connectionId} carried the latest command of an open transaction. */
+  boolean hasTransactions(long connectionId) {
+    return transactionsByConnectionId.containsKey(connectionId);
+  }
+
+  /** Rolls back the transactions whose latest command came from {@code connectionId}. */
+  void rollBackTransactions(long connectionId) {
+    listTransactions(connectionId)
+        .forEach(transaction -> transaction.submitStep(CLOSE_ROLLBACK, reply -> {}));
+  }
+
+  /**
+   * Likewise with {@code rollback}, for the idle transactions that are not read-only. Returns
+   * whether there was one.
+   */
+  public boolean tryAbortLockHolders(long connectionId, TokenMessage.Rollback rollback) {
+    boolean hasAborted = false;
+    for (TokenTransaction transaction : listTransactions(connectionId)) {
+      if (transaction.isIdleLockHolder()) {
+        transaction.submitStep(rollback, reply -> {});
+        hasAborted = true;
+      }
+    }
+    return hasAborted;
+  }
+
+  /** Ends the transactions that the coordinator has aborted while they were idle. */
+  void checkTransactions() {
+    transactions.values().forEach(TokenTransaction::checkOpen);
+  }
+
+  /** Returns whether this loop owns {@code token}, and its transaction is in a lock queue. */
+  boolean isQueuedForLock(TxnToken token) {
+    TokenTransaction transaction = transactions.get(token);
+    return transaction != null && transaction.isQueuedForLock();
+  }
+
+  /** Returns null unless {@code token} is open on this loop, and has an idempotency key. */
+  public @Nullable Key findIdempotencyKey(TxnToken token) {
+    TokenTransaction transaction = transactions.get(token);
+    return transaction == null ? null : transaction.getIdempotencyKey();
+  }
+
+  public boolean hasTransaction(TxnToken token) {
+    return transactions.containsKey(token);
+  }
+
+  public int getOpenCount() {
+    return transactions.size();
+  }
+
+  private List<TokenTransaction> listTransactions(long connectionId) {
+    return List.copyOf(transactionsByConnectionId.getOrDefault(connectionId, Set.of()));
+  }
+
+  private void attachTransaction(TokenTransaction transaction, long connectionId) {
+    transaction.connectionId = connectionId;
+    transactionsByConnectionId
+        .computeIfAbsent(connectionId, unused -> new LinkedHashSet<>(2))
+        .add(transaction);
+  }
+
+  private void detachTransaction(TokenTransaction transaction) {
+    Set<TokenTransaction> attached = transactionsByConnectionId.get(transaction.connectionId);
+    attached.remove(transaction);
+    if (attached.isEmpty()) {
+      transactionsByConnectionId.remove(transaction.connectionId);
+    }
+  }
+
+  private void recordOutcome(TxnToken token, TokenOutcome outcome) {
+    detachTransaction(Objects.requireNonNull(transactions.remove(token)));
+    outcomes.put(token, outcome);
+    outcomeBytes += outcome.estimateHeapBytes();
+    while (outcomeBytes > MAX_OUTCOME_BYTES) {
+      outcomeBytes -= outcomes.removeFirst().estimateHeapBytes();
+    }
+  }
+}

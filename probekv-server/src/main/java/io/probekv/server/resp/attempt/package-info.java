@@ -1,2 +1,0 @@
-/** Runs one transaction attempt at the loop's coordinator, with the permissions of its client. */
-package io.probekv.server.resp.attempt;

@@ -1,5 +1,0 @@
-/**
- * Runs, groups and retries the commands that are a whole transaction: plain commands, {@code MULTI}
- * blocks and {@code TXN.EXEC}.
- */
-package io.probekv.server.resp.autocommit;

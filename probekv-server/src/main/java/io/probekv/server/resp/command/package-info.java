@@ -1,2 +1,0 @@
-/** The syntax and meaning of each command, as a job that has not started. */
-package io.probekv.server.resp.command;

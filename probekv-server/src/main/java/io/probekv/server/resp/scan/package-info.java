@@ -1,2 +1,0 @@
-/** The plain {@code SCAN}: its integer cursors and its patterns. */
-package io.probekv.server.resp.scan;

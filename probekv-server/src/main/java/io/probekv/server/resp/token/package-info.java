@@ -1,5 +1,0 @@
-/**
- * Interactive transactions: issues their tokens, routes each step to the owning loop, and stores
- * their outcomes.
- */
-package io.probekv.server.resp.token;

@@ -1,4 +1,0 @@
-package io.probekv.server.security;
-
-/** A user's entry in {@code users.txt} at the time at which a connection authenticated. */
-public record Grant(String user, Role role, String passwordDigest) {}
