@@ -1,12 +1,18 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Backup refuses a half-restored cluster. The control starts the backup after the interrupted restore, and not before it."""
-from common import *
+import time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
 
 KEY_COUNT = 200_000
 
 
 def check_promise():
-    with Cluster("--servers", 1) as source, Cluster("--servers", 1, port_offset=50) as live, \
-            Cluster("--servers", 1, port_offset=100) as target:
+    with LocalCluster("--servers", 1) as source, LocalCluster("--servers", 1, port_offset=50) as live, \
+            LocalCluster("--servers", 1, port_offset=100) as target:
         client, live_client = Connection(source.ports[0]), Connection(live.ports[0])
         first_path, second_path = source.root + "/first", source.root + "/second"
         for start in range(0, KEY_COUNT, 1000):
@@ -16,7 +22,7 @@ def check_promise():
         backup = None if IS_CONTROL else live.start_continuous_backup(second_path)
         restore = live.start_command("restore", "--connect", live.addresses, first_path, "--prefix", "account:", "--threads", 1)
         sample_keys = [f"account:{index}" for index in range(10)]
-        wait_until(lambda: any(live_client.call_until_success("MGET", *sample_keys)), 60, "the first restored key")
+        wait_or_fail(lambda: any(live_client.call_until_success("MGET", *sample_keys)), 60, "the first restored key")
         restore.kill()
         backup = backup or live.start_command("backup", "--connect", live.addresses, "--continuous", second_path)
         time.sleep(6)

@@ -1,15 +1,21 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Backup --continuous waits for a cluster that is down.
 
 It starts while two servers of six are down for 45 s, so that some shards have no quorum. The control starts it before the outage.
 """
 import itertools
-from common import *
+import signal, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, RespError
+from checks.harness.script import IS_CONTROL, run_script
 
 OUTAGE_SECONDS = 45
 
 
 def check_promise():
-    with Cluster("--servers", 6, "--shards", 8, "--server-option", "rebuild-delay-ms=600000", heap_mb=384) as cluster:
+    with LocalCluster("--servers", 6, "--shards", 8, "--server-option", "rebuild-delay-ms=600000", heap_mb=384) as cluster:
         path = cluster.root + "/backup"
         backup = cluster.start_continuous_backup(path)
         if not IS_CONTROL:

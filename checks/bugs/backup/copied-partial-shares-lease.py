@@ -1,23 +1,30 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Two resumed copies of one `.partial` file both succeed.
 
 The first is paused while the second finishes. The control does not run the second.
 """
-from common import *
+import shutil, signal
+from pathlib import Path
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
 
 
 def check_promise():
-    with Cluster("--servers", 1) as cluster:
+    with LocalCluster("--servers", 1) as cluster:
         call = Connection(cluster.ports[0]).call_until_success
         call("MSET", *(part for index in range(2000) for part in (f"account:{index}", 1)))
         arguments = ["backup", "--connect", cluster.addresses, "--threads", 1]
         partial_path = Path(cluster.root, "first.partial")
         backup = cluster.start_command(*arguments, cluster.root + "/first")
-        wait_until(lambda: partial_path.exists() and partial_path.stat().st_size > 100, 60, "the first block")
+        wait_or_fail(lambda: partial_path.exists() and partial_path.stat().st_size > 100, 60, "the first block")
         backup.kill()
         backup.wait(30)
         shutil.copy(partial_path, cluster.root + "/second.partial")
         backup = cluster.start_command(*arguments, cluster.root + "/first")
-        wait_until(lambda: "Resuming" in backup.read_output(), 60, "the resumed backup")
+        wait_or_fail(lambda: "Resuming" in backup.read_output(), 60, "the resumed backup")
         backup.send_signal(signal.SIGSTOP)
         if not IS_CONTROL:
             cluster.run_command(*arguments, cluster.root + "/second")

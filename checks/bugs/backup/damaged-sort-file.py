@@ -1,14 +1,21 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Restore succeeds only if the cluster equals the backup.
 
 While restore sorts the changes, one of its temporary files gets a flipped bit and another is deleted. The control omits both faults.
 """
-from common import *
+import signal, time
+from pathlib import Path
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 KEY_COUNT, VALUE, COUNTER_COUNT = 2000, "A" * 50_000, 2000
 
 
 def check_promise():
-    with Cluster("--servers", 1) as source, Cluster("--servers", 1, port_offset=100) as target:
+    with LocalCluster("--servers", 1) as source, LocalCluster("--servers", 1, port_offset=100) as target:
         client, path, temporary_directory = Connection(source.ports[0]), source.root + "/backup", Path(target.root, "sort")
         temporary_directory.mkdir()
         backup = source.start_continuous_backup(path)

@@ -1,16 +1,23 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A backup that fails before it has anything to resume must not keep a lease. 64 leases refuse every backup.
 
 The same command runs ATTEMPT_COUNT times (environment; default 1) while some shards have no quorum. The control has no outage.
 With ATTEMPT_COUNT=64 the last backup, of the healthy cluster, is refused.
 """
-from common import *
+import json, os, signal, time
+from pathlib import Path
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
 
 ATTEMPT_COUNT = int(os.environ.get("ATTEMPT_COUNT", 1))
 MAX_CONCURRENT_COUNT = 22
 
 
 def check_promise():
-    with Cluster("--servers", 6) as cluster:
+    with LocalCluster("--servers", 6) as cluster:
         # The shard of the restore marker must stay available, or the command waits before it takes a lease.
         for paused_indexes in ([] if IS_CONTROL else [(3, 4), (0, 1)]):
             for index in range(6):
@@ -25,7 +32,7 @@ def check_promise():
             print({attempt.wait(150) for attempt in attempts}, attempts[0].read_output())
         for index in range(6):
             cluster.send_signal(index, signal.SIGCONT)
-        wait_until(lambda: cluster.run_command("status", "--connect", cluster.addresses, "--check", check=False)[0] == 0, 60, "health")
+        wait_or_fail(lambda: cluster.run_command("status", "--connect", cluster.addresses, "--check", check=False)[0] == 0, 60, "health")
         lease_count = json.loads(cluster.run_command("feed", "--connect", cluster.addresses, "--json")[1])["lease_count"]
         partial_count = len(list(Path(cluster.root).glob("*.partial")))
         exit_code, output = cluster.run_command("backup", "--connect", cluster.addresses, Path(cluster.root, "last.backup"), check=False)

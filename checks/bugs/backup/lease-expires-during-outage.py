@@ -1,16 +1,22 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A running continuous backup waits for a cluster that is down.
 
 All servers are killed and restart with wall clocks 2 h later, as after an outage of that length. The control uses 30 min.
 It needs libfaketime.
 """
 import glob
-from common import *
+import signal, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_promise():
     environment = {"LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0], "FAKETIME": "+30m" if IS_CONTROL else "+2h",
                    "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
-    with Cluster() as source, Cluster("--servers", 1, port_offset=100) as target:
+    with LocalCluster() as source, LocalCluster("--servers", 1, port_offset=100) as target:
         path = source.root + "/backup"
         backup = source.start_continuous_backup(path)
         Connection(source.ports[0]).call_until_success("SET", "before", 1)

@@ -1,14 +1,20 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A continuous backup has every change within about 250 ms, and saves every acknowledged commit on SIGTERM.
 
 One commit waits for a lock, without any fault, while unrelated commits are acknowledged. The control omits that commit.
 """
-from common import *
+import time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, encode_command
+from checks.harness.script import IS_CONTROL, run_script
 
 WRITE_COUNT = 10
 
 
 def check_promise():
-    with Cluster() as source, Cluster("--servers", 1, port_offset=100) as target:
+    with LocalCluster() as source, LocalCluster("--servers", 1, port_offset=100) as target:
         client, holder, waiter = (Connection(source.ports[0]) for _ in range(3))
         path = source.root + "/backup"
         backup = source.start_continuous_backup(path)

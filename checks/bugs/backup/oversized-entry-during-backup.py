@@ -1,8 +1,14 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A transaction within the limits must not stop its shard while a backup runs and one server of three is down.
 
 The control omits the backup. The servers have heaps of 2 GiB.
 """
-from common import *
+import signal, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 READ_KEYS = [f"{{a}}read{index}".ljust(4096, "x") for index in range(2290)]
 # Each list is within the limit of 9 MiB, and both together are within the limit of 100,000 keys.
@@ -11,7 +17,7 @@ RECOVERY_TIMEOUT_SECONDS = 45
 
 
 def check_promise():
-    with Cluster(heap_mb=2048) as cluster:
+    with LocalCluster(heap_mb=2048) as cluster:
         client = Connection(cluster.ports[0])
         for start in range(0, len(COUNTER_KEYS), 1000):
             writes = [part for key in COUNTER_KEYS[start:start + 1000] for part in ("SETEX", key, 3 * 10**9, -4 * 10**18)]

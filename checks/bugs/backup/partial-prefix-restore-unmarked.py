@@ -1,14 +1,20 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """After `restore --allow-partial`, the target holds the incomplete restore too, so `backup` must refuse it.
 
 The restore has a --prefix. --control omits that option.
 """
-from common import *
+from pathlib import Path
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
 
 KEYS = [f"account:{index}" for index in range(20_000)]
 
 
 def check_promise():
-    with Cluster("--servers", 1) as source, Cluster("--servers", 1, port_offset=100) as target:
+    with LocalCluster("--servers", 1) as source, LocalCluster("--servers", 1, port_offset=100) as target:
         file, directory, client = Path(source.root, "wallet.backup"), Path(source.root, "backups"), Connection(source.ports[0])
         for start in range(0, len(KEYS), 1000):
             client.call_until_success("MSET", *(part for key in KEYS[start:start + 1000] for part in (key, 500)))
@@ -17,7 +23,7 @@ def check_promise():
             client.call_until_success("DEL", *KEYS[start:start + 1000])
         backup = source.start_continuous_backup(directory)
         first_run = source.start_command("restore", "--connect", source.addresses, "--threads", 1, file)
-        wait_until(lambda: client.call_until_success("EXISTS", *KEYS[:1000]) > 0, 60, "the first restored key")
+        wait_or_fail(lambda: client.call_until_success("EXISTS", *KEYS[:1000]) > 0, 60, "the first restored key")
         first_run.kill()
         backup.terminate()
         backup.wait(30)

@@ -1,11 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Restore succeeds only if the cluster equals the backup. The control uses the locale C.UTF-8 instead of POSIX."""
-from common import *
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 PREFIX, KEY_COUNT = "{m\u00fc\u015fteri:7}:".encode(), 10
 
 
 def check_promise():
-    with Cluster("--servers", 1) as source, Cluster("--servers", 1, port_offset=100) as target:
+    with LocalCluster("--servers", 1) as source, LocalCluster("--servers", 1, port_offset=100) as target:
         client, path = Connection(source.ports[0]), source.root + "/backup"
         for index in range(KEY_COUNT):
             client.call_until_success("SET", PREFIX + b"%d" % index, index)

@@ -1,9 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Only its owner can read a backup. FILE.partial exists, empty and with mode 0666; the control omits it."""
-from common import *
+from pathlib import Path
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_promise():
-    with Cluster("--servers", 1) as cluster:
+    with LocalCluster("--servers", 1) as cluster:
         path, partial_path = Path(cluster.root, "wallet.backup"), Path(cluster.root, "wallet.backup.partial")
         Connection(cluster.ports[0]).call_until_success("SET", "balance", 100)
         earlier_reader = None

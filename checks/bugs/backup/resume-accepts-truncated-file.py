@@ -1,13 +1,20 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A resumed continuous backup must not report a time as restorable that cannot be restored.
 
 The backup has two files and is stopped. File 1 loses its second half, as in an interrupted move to another disk.
 The control leaves it intact. A refusal to resume holds the promise.
 """
-from common import *
+import os, time
+from pathlib import Path
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
 
 
 def check_promise():
-    with Cluster("--servers", 1) as cluster:
+    with LocalCluster("--servers", 1) as cluster:
         directory, client = Path(cluster.root, "backups"), Connection(cluster.ports[0])
         client.call_until_success("MSET", *(part for index in range(1000) for part in (f"account:{index}", 500)))
         for _ in range(2):
@@ -20,7 +27,7 @@ def check_promise():
             os.truncate(first_file, first_file.stat().st_size // 2)
 
         backup = cluster.start_command("backup", "--connect", cluster.addresses, "--continuous", directory)
-        wait_until(lambda: backup.poll() is not None or "restorable from" in backup.read_output(), 60, "the resumed backup")
+        wait_or_fail(lambda: backup.poll() is not None or "restorable from" in backup.read_output(), 60, "the resumed backup")
         if backup.poll() is not None:
             return IS_CONTROL, "the backup refused the directory: " + backup.read_output()
         time.sleep(2)

@@ -1,9 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A refused `backup --continuous` on an old copy of a directory must not stop the running backup of the original.
 
 The copy is too old once the shards have dropped the changes after its end: after one hour, or here after CHANGE_BYTES,
 which exceed a replica's share of the free space. The control does not run the command on the copy.
 """
-from common import *
+import os, shutil, time
+
+from checks.harness.local_cluster import SmallDiskCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
 
 SHARD_COUNT, CHANGE_BYTES, VALUE_BYTES = 32, 24 << 20, 256 << 10
 
@@ -30,7 +36,7 @@ def check_promise():
         if backup.poll() is None:
             return False, "the original backup still runs"
         repeat = cluster.start_command("backup", "--connect", cluster.addresses, "--continuous", path)
-        wait_until(lambda: repeat.poll() is not None or "Resuming" in repeat.read_output(), 30, "the repeated command")
+        wait_or_fail(lambda: repeat.poll() is not None or "Resuming" in repeat.read_output(), 30, "the repeated command")
         return True, f"the original backup exited: {backup.read_output().splitlines()[-1]}; its repeat: {repeat.read_output()}"
 
 

@@ -1,8 +1,13 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A cluster of 1.0.0 upgrades one server at a time, rolls back, upgrades again and finalizes, and loses no payment.
 
 The Java client of 1.0.0, from OLD_LAUNCHER, makes the payments and audits them. The control restarts the servers on 1.0.0 only.
 """
-from common import *
+import os, re, signal, sys
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
 
 OLD_LAUNCHER = os.environ["OLD_LAUNCHER"]
 NEW_LAUNCHER = OLD_LAUNCHER if IS_CONTROL else sys.argv[1]
@@ -12,14 +17,14 @@ def restart_servers(cluster, launcher, stop_signal):
     cluster.launcher = launcher
     for index in range(3):
         cluster.send_signal(index, stop_signal)
-        wait_until(lambda: not cluster.is_running(index), 60, "the server's exit")
+        wait_or_fail(lambda: not cluster.is_running(index), 60, "the server's exit")
         cluster.start_servers("--server", index + 1)
-        wait_until(lambda: cluster.run_command("status", "--connect", cluster.addresses, "--check-shards", check=False)[0] == 0,
+        wait_or_fail(lambda: cluster.run_command("status", "--connect", cluster.addresses, "--check-shards", check=False)[0] == 0,
                    60, "healthy shards")
 
 
 def check_promise():
-    with Cluster("--shards", 6, launcher=OLD_LAUNCHER) as cluster:
+    with LocalCluster("--shards", 6, launcher=OLD_LAUNCHER) as cluster:
         path = cluster.root + "/backup"
         backup = cluster.start_continuous_backup(path)
         phases = [("upgrade", NEW_LAUNCHER, signal.SIGTERM), ("rollback", OLD_LAUNCHER, signal.SIGKILL),
@@ -28,7 +33,7 @@ def check_promise():
             cluster.launcher = OLD_LAUNCHER
             bench = cluster.start_command("bench", "--connect", cluster.addresses, "--customers", 2000, "--merchants", 20,
                                           "--rate", 200, "--warmup-seconds", 0, "--seconds", 25)
-            wait_until(lambda: re.search(r"^ +2 s ", bench.read_output(), re.M) or bench.poll() is not None, 90, "payments")
+            wait_or_fail(lambda: re.search(r"^ +2 s ", bench.read_output(), re.M) or bench.poll() is not None, 90, "payments")
             if name == "finalization":
                 cluster.launcher = launcher
                 print(cluster.run_command("upgrade", "finalize", "--connect", cluster.addresses)[1])

@@ -1,13 +1,20 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A continuous backup must have every commit up to the time that it reports as restorable.
 
 The operator prepares the next backup with `mv backups backups.old && mkdir backups`, and later stops the old one.
 The control creates the new directory under another name. A backup that exits with 1 at the rename holds the promise.
 """
-from common import *
+import time
+from pathlib import Path
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_promise():
-    with Cluster("--servers", 1) as source, Cluster("--servers", 1, port_offset=100) as target:
+    with LocalCluster("--servers", 1) as source, LocalCluster("--servers", 1, port_offset=100) as target:
         directory, client = Path(source.root, "backups"), Connection(source.ports[0])
         old_directory = directory if IS_CONTROL else Path(source.root, "backups.old")
         backup = source.start_continuous_backup(directory)

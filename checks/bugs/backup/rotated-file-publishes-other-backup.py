@@ -1,9 +1,16 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A file that `backup` reports as written must be complete.
 
 A periodic job renames its output directory and starts a backup in a new one, while the previous job's backup still runs.
 SIGSTOP stands in for the long duration of both. With --control the second backup has its own directory, and nothing is renamed.
 """
-from common import *
+import signal
+from pathlib import Path
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
 
 KEYS = [f"account:{index}" for index in range(20_000)]
 
@@ -12,13 +19,13 @@ def start_paused_backup(cluster, directory):
     directory.mkdir()
     partial_file = directory / "wallet.backup.partial"
     process = cluster.start_command("backup", "--connect", cluster.addresses, directory / "wallet.backup")
-    wait_until(lambda: partial_file.exists() and partial_file.stat().st_size > 1000, 60, "the first page of keys")
+    wait_or_fail(lambda: partial_file.exists() and partial_file.stat().st_size > 1000, 60, "the first page of keys")
     process.send_signal(signal.SIGSTOP)
     return process
 
 
 def check_promise():
-    with Cluster("--servers", 1) as cluster:
+    with LocalCluster("--servers", 1) as cluster:
         client, directory = Connection(cluster.ports[0]), Path(cluster.root, "current")
         for start in range(0, len(KEYS), 1000):
             client.call_until_success("MSET", *(part for key in KEYS[start:start + 1000] for part in (key, 500)))

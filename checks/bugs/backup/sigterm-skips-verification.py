@@ -1,13 +1,19 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A resumed continuous backup that is stopped during its verification must not report a restorable range.
 No stop ends with the exit code of the signal.
 
 File 1 is replaced by a named pipe without a writer, which stands for a long verification. The control leaves it intact.
 """
-from common import *
+import os
+from pathlib import Path
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
 
 
 def check_promise():
-    with Cluster("--servers", 1) as cluster:
+    with LocalCluster("--servers", 1) as cluster:
         directory = Path(cluster.root, "backups")
         for _ in range(2):
             backup = cluster.start_continuous_backup(directory)
@@ -19,7 +25,7 @@ def check_promise():
             os.mkfifo(directory / "0000000001.backup")
         manifest = (directory / "manifest").read_bytes()
         backup = cluster.start_command("backup", "--connect", cluster.addresses, "--continuous", directory)
-        wait_until(lambda: backup.poll() is not None or (directory / "manifest").read_bytes() != manifest, 60, "the resumed backup")
+        wait_or_fail(lambda: backup.poll() is not None or (directory / "manifest").read_bytes() != manifest, 60, "the resumed backup")
         backup.terminate()
         backup.wait(30)
         return ("restorable from" in backup.read_output()) != IS_CONTROL, backup.read_output()

@@ -1,14 +1,21 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """An interrupted restore that continues must not make the run that has resumed it fail.
 
 The first run is paused during its comparison, and continues during that of `restore --resume`. --control kills it instead.
 """
-from common import *
+import signal
+from pathlib import Path
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
 
 KEYS = [f"account:{index}" for index in range(30_000)]
 
 
 def check_promise():
-    with Cluster("--servers", 1) as source, Cluster("--servers", 1, port_offset=100) as target:
+    with LocalCluster("--servers", 1) as source, LocalCluster("--servers", 1, port_offset=100) as target:
         file, client = Path(source.root, "wallet.backup"), Connection(source.ports[0])
         for start in range(0, len(KEYS), 1000):
             client.call_until_success("MSET", *(part for key in KEYS[start:start + 1000] for part in (key, 500)))
@@ -22,7 +29,7 @@ def check_promise():
 
         def start_paused_restore(*options):
             process = target.start_command("restore", "--connect", target.addresses, "--threads", 1, *options, file)
-            wait_until(lambda: is_comparing(process), 90, "the comparison")
+            wait_or_fail(lambda: is_comparing(process), 90, "the comparison")
             process.send_signal(signal.SIGSTOP)
             return process
 

@@ -1,16 +1,23 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Once `restore --resume` has succeeded, the interrupted run must not change the cluster.
 
 The first run is paused, a second one finishes the restore, and the application deletes the vouchers that customers redeem.
 Then the first run continues. The control kills it instead.
 """
-from common import *
+import signal, time
+from pathlib import Path
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
 
 KEYS = [f"voucher:{index}" for index in range(100_000)]
 REDEEMED_KEYS = KEYS[:200]
 
 
 def check_promise():
-    with Cluster("--servers", 1) as source, Cluster("--servers", 3, port_offset=100) as target:
+    with LocalCluster("--servers", 1) as source, LocalCluster("--servers", 3, port_offset=100) as target:
         file, client = Path(source.root, "wallet.backup"), Connection(source.ports[0])
         for start in range(0, len(KEYS), 1000):
             client.call_until_success("MSET", *(part for key in KEYS[start:start + 1000] for part in (key, 500)))
@@ -18,7 +25,7 @@ def check_promise():
 
         client = Connection(target.ports[0])
         first_run = target.start_command("restore", "--connect", target.addresses, file)
-        wait_until(lambda: client.call_until_success("EXISTS", *KEYS[:1000]) > 0, 60, "the first restored key")
+        wait_or_fail(lambda: client.call_until_success("EXISTS", *KEYS[:1000]) > 0, 60, "the first restored key")
         first_run.send_signal(signal.SIGKILL if IS_CONTROL else signal.SIGSTOP)
         time.sleep(3)
         print(target.run_command("restore", "--connect", target.addresses, "--resume", file)[1].splitlines()[-1])

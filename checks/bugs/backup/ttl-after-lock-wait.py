@@ -1,13 +1,18 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A restored key has the TTL that it had left, plus at most 1 s. The control omits the commit's lock wait."""
 import threading
-from common import *
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 WAIT_SECONDS, TOLERANCE_MS = 9, 2000
 KEYS = [f"hold:{index}" for index in range(16)]
 
 
 def check_promise():
-    with Cluster() as source, Cluster("--servers", 1, port_offset=100) as target:
+    with LocalCluster() as source, LocalCluster("--servers", 1, port_offset=100) as target:
         client, holder, path = Connection(source.ports[0]), Connection(source.ports[0]), source.root + "/backup"
         backup = source.start_continuous_backup(path)
         if not IS_CONTROL:

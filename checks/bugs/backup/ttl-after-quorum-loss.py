@@ -1,11 +1,17 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A restored key has the TTL that it had left, plus at most 1 s. The control omits the loss of the quorum."""
-from common import *
+import signal, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
 
 OUTAGE_SECONDS, TOLERANCE_MS = 20, 2000
 
 
 def check_promise():
-    with Cluster() as source, Cluster("--servers", 1, port_offset=100) as target:
+    with LocalCluster() as source, LocalCluster("--servers", 1, port_offset=100) as target:
         client, path = Connection(source.ports[0]), source.root + "/backup"
         backup = source.start_continuous_backup(path)
         client.call_until_success("SET", "long", "value", "EX", 600)
@@ -17,7 +23,7 @@ def check_promise():
         time.sleep(OUTAGE_SECONDS)
         for index in paused_indexes:
             source.send_signal(index, signal.SIGCONT)
-        wait_until(lambda: client.call("GET", "short") is None, 60, "the expiry of key 'short'")
+        wait_or_fail(lambda: client.call("GET", "short") is None, 60, "the expiry of key 'short'")
         source_ttl_ms = client.call_until_success("PTTL", "long")
         # This commit proves that the restored time is after the expiry and after the PTTL.
         client.call_until_success("TXN.EXEC", "record", "IFABSENT", "short", "SET", "short-has-expired", 1)

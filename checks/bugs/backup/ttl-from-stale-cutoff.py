@@ -1,26 +1,25 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A restored key has the TTL that it had left, plus at most 1 s.
 
 Under a load without TTLs, each shard gets its first key with a TTL while the backup chooses its snapshots.
 In the control, each shard already has such a key.
 """
 import threading
-from common import *
+import os, time
+from pathlib import Path
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
+from checks.harness.slots import compute_slot
 
 SHARD_COUNT, TTL_MS, IDLE_SECONDS, WRITE_INTERVAL_SECONDS = 32, 60_000, 30, 0.03
 
 
-def compute_slot(key):
-    checksum = 0xFFFFFFFF
-    for byte in key.encode():
-        checksum ^= byte
-        for _ in range(8):
-            checksum = checksum >> 1 ^ (0x82F63B78 if checksum & 1 else 0)
-    return (checksum ^ 0xFFFFFFFF) * 0x9E3779B97F4A7C15 % 2**64 >> 48
-
-
 def check_promise():
     keys = list({compute_slot(f"hold:{index}") * SHARD_COUNT >> 16: f"hold:{index}" for index in range(1000)}.values())
-    with Cluster("--shards", SHARD_COUNT, "--zone-rtt-ms", 100) as source, Cluster("--servers", 1, port_offset=100) as target:
+    with LocalCluster("--shards", SHARD_COUNT, "--zone-rtt-ms", 100) as source, LocalCluster("--servers", 1, port_offset=100) as target:
         clients, path = [Connection(source.ports[0]) for _ in keys], source.root + "/backup"
         for key in keys if IS_CONTROL else []:
             clients[0].call_until_success("SET", f"{{{key}}}:earlier", "value", "EX", 3600)
@@ -36,7 +35,7 @@ def check_promise():
             time.sleep(0.05)
         backup = source.start_command("backup", "--connect", source.addresses, path, "--threads", 256)
         partial_file = Path(path + ".partial")
-        wait_until(lambda: partial_file.exists() and partial_file.stat().st_size > 0, 60, "the backup's header")
+        wait_or_fail(lambda: partial_file.exists() and partial_file.stat().st_size > 0, 60, "the backup's header")
         for client, key in zip(clients, keys):
             threading.Thread(target=client.call, args=("SET", key, "value", "PX", TTL_MS), daemon=True).start()
             time.sleep(WRITE_INTERVAL_SECONDS)

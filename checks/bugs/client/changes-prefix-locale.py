@@ -1,18 +1,25 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """`changes --prefix` with a non-ASCII prefix must print the matching commits, or else fail."""
-from common import *
+import json, subprocess, threading
+
+from checks.harness.java import create_environment
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 PREFIX = "{m\u00fc\u015fteri:"
 COMMIT_COUNT = 20
 
 
 def check():
-    with Cluster() as cluster:
-        cursor = json.loads(cluster.run_cli("feed", "--connect", cluster.addresses, "--retention", "1h", "--json"))["oldest_cursor"]
+    with LocalCluster() as cluster:
+        cursor = json.loads(cluster.run_command("feed", "--connect", cluster.addresses, "--retention", "1h", "--json")[1])["oldest_cursor"]
         connection = Connection(cluster.ports[0])
         for index in range(COMMIT_COUNT):
             assert connection.call("SET", f"{PREFIX}{index}}}:balance".encode(), 100) == "OK"
         # cron, and containers of most base images, set no locale.
-        environment = {name: value for name, value in create_command_environment().items()
+        environment = {name: value for name, value in create_environment().items()
                        if not name.startswith(("LANG", "LC_"))}
         if IS_CONTROL:
             environment["LANG"] = "C.UTF-8"
@@ -34,4 +41,4 @@ def check():
             f"changes printed {counts['commit']} of {COMMIT_COUNT} matching commits, and {counts['resolved']} later cursors")
 
 
-run_main(check)
+run_script(check)

@@ -1,18 +1,24 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """While the cluster is unavailable, at the start too, `changes` must say so every 10 s."""
-from common import *
+import json, signal, subprocess, threading, time
+
+from checks.harness.java import create_environment
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.script import IS_CONTROL, run_script
 
 OBSERVED_SECONDS = 45
 MAX_SILENCE_SECONDS = 25
 
 
 def check():
-    with Cluster() as cluster:
-        cursor = json.loads(cluster.run_cli("feed", "--connect", cluster.addresses, "--retention", "1h", "--json"))["oldest_cursor"]
+    with LocalCluster() as cluster:
+        cursor = json.loads(cluster.run_command("feed", "--connect", cluster.addresses, "--retention", "1h", "--json")[1])["oldest_cursor"]
         for index in (1, 2):
             cluster.send_signal(index, signal.SIGKILL)
         time.sleep(2)
         process = subprocess.Popen([cluster.launcher, "changes", "--connect", cluster.addresses, *(["--from", cursor] * IS_CONTROL)],
-                                   env=create_command_environment(), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
+                                   env=create_environment(), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
         start_time = time.monotonic()
         threading.Timer(OBSERVED_SECONDS, process.kill).start()
         warning_seconds = [round(time.monotonic() - start_time) for _ in process.stderr]
@@ -22,4 +28,4 @@ def check():
             f"in {OBSERVED_SECONDS} s, changes warned at {warning_seconds} s")
 
 
-run_main(check)
+run_script(check)

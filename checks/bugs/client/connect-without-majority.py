@@ -1,5 +1,10 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Connect must follow the majority of the listed addresses, and fail if there is none."""
-from common import *
+from checks.harness.java import JavaProgram
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 CONNECT_COUNT = 30
 
@@ -11,7 +16,7 @@ def count_commits(first, second, addresses, key):
 
 
 def check():
-    with Cluster("--servers", 4) as first, Cluster(base_port=int(sys.argv[2]) + 100) as second:
+    with LocalCluster("--servers", 4) as first, LocalCluster(port_offset=100) as second:
         first_addresses, second_addresses = first.addresses.split(","), second.addresses.split(",")
         # The control lists at most five addresses.
         count = 2 if IS_CONTROL else 3
@@ -22,4 +27,4 @@ def check():
             f"{count}+{count} addresses {tie}; {count + 1}+{count} addresses {majority}")
 
 
-run_main(check)
+run_script(check)

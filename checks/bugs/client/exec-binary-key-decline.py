@@ -1,12 +1,18 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A false IFABSENT in TXN.EXEC must give CONDITION_FAILED, also if the keys are not UTF-8."""
-from common import *
+import time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check():
     # The keys differ in one type byte.
     record_key, frozen_key = (b"{customer:7}" + bytes([type_byte]) + b"1043" for type_byte in
                               ((0x01, 0x02) if IS_CONTROL else (0x81, 0x82)))
-    with Cluster() as cluster:
+    with LocalCluster() as cluster:
         connection = Connection(cluster.ports[0])
         assert connection.call("SET", frozen_key, 1) == "OK"
         start_time = time.monotonic()
@@ -17,4 +23,4 @@ def check():
             f"{ascii(reply)} after {elapsed_seconds:.1f} s; TXN.OUTCOME is {connection.call('TXN.OUTCOME', record_key)}")
 
 
-run_main(check)
+run_script(check)

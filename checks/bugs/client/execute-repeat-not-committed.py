@@ -1,9 +1,14 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A repeated execute must not report "not committed" for a payment whose record is COMMITTED."""
-from common import *
+from checks.harness.java import JavaProgram
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check():
-    with Cluster() as cluster, JavaProgram("RepeatedExecute.java", cluster.addresses, not IS_CONTROL) as program:
+    with LocalCluster() as cluster, JavaProgram("RepeatedExecute.java", cluster.addresses, not IS_CONTROL) as program:
         *codes, outcome = program.read_until("RESULT").split()
         assert outcome == "COMMITTED", outcome
         resp_reply = Connection(cluster.ports[0]).call(*(
@@ -12,4 +17,4 @@ def check():
             f"the record is {outcome}; repeats got {codes} from execute, and {get_outcome(resp_reply)} from TXN.EXEC")
 
 
-run_main(check)
+run_script(check)

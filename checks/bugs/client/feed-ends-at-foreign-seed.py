@@ -1,12 +1,18 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """`changes` must wait out a pause of its cluster, also if a minority of its seeds is in another cluster."""
-from common import *
+import signal, subprocess, time
+
+from checks.harness.java import create_environment
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check():
-    with Cluster() as own, Cluster("--servers", 1, base_port=int(sys.argv[2]) + 100) as other:
-        own.run_cli("feed", "--connect", own.addresses, "--retention", "1h")
+    with LocalCluster() as own, LocalCluster("--servers", 1, port_offset=100) as other:
+        own.run_command("feed", "--connect", own.addresses, "--retention", "1h")
         addresses = own.addresses if IS_CONTROL else f"{own.addresses},{other.addresses}"
-        process = subprocess.Popen([own.launcher, "changes", "--connect", addresses], env=create_command_environment(),
+        process = subprocess.Popen([own.launcher, "changes", "--connect", addresses], env=create_environment(),
                                    stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         try:
             assert "resolved" in process.stdout.readline()
@@ -22,4 +28,4 @@ def check():
         return exit_code is not None, f"exit code of changes: {exit_code} {process.communicate()[1].strip()}"
 
 
-run_main(check)
+run_script(check)

@@ -1,5 +1,12 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A subscription must never deliver the commits of another cluster that is among its seeds."""
-from common import *
+import signal, threading, time
+
+from checks.harness.java import JavaProgram
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 COMMIT_COUNT = 30
 
@@ -18,10 +25,10 @@ def write_keys(cluster, prefix):
 
 
 def check():
-    with Cluster("--shards", 3) as own, \
-            Cluster("--servers", 1, "--shards", 3, base_port=int(sys.argv[2]) + 100) as other:
+    with LocalCluster("--shards", 3) as own, \
+            LocalCluster("--servers", 1, "--shards", 3, port_offset=100) as other:
         for cluster in (own, other):
-            cluster.run_cli("feed", "--connect", cluster.addresses, "--retention", "1h")
+            cluster.run_command("feed", "--connect", cluster.addresses, "--retention", "1h")
         addresses = f"{own.addresses},{other.addresses}"
         with JavaProgram("ForeignFeed.java", addresses, own.get_status()["cluster_id"]) as program:
             program.read_until("SUBSCRIBED")
@@ -35,7 +42,7 @@ def check():
             time.sleep(1)
             steps = [(other, "foreign:"), (own, "own:")]
             for cluster, prefix in reversed(steps) if IS_CONTROL else steps:
-                cluster.run_cli("cluster", "start", "--dir", cluster.directory)
+                cluster.start_servers()
                 write_keys(cluster, prefix)
                 time.sleep(4)
             own_count, foreign_count = (sum(line.startswith(prefix) for line in lines) for prefix in ("own:", "foreign:"))
@@ -44,4 +51,4 @@ def check():
             f"the subscription delivered {foreign_count} commits of the other cluster, and {own_count} of its own {COMMIT_COUNT}; errors {errors}")
 
 
-run_main(check)
+run_script(check)

@@ -1,11 +1,16 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """The Kafka example must publish each write under its own key, also if the key is not UTF-8."""
-from common import *
+from checks.harness.kafka import KafkaExample
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check():
     first_id = 1 if IS_CONTROL else 200
-    with Cluster() as cluster, KafkaExample(cluster, "balance:") as kafka:
-        cluster.run_cli("feed", "--connect", cluster.addresses, "--retention", "1h")
+    with LocalCluster() as cluster, KafkaExample(cluster, "balance:") as kafka:
+        cluster.run_command("feed", "--connect", cluster.addresses, "--retention", "1h")
         kafka.start_publisher()
         connection = Connection(cluster.ports[0])
         for account_id in range(first_id, first_id + 5):
@@ -14,4 +19,4 @@ def check():
         return reconciler.wait(90) != 0, "LedgerReconciler: " + reconciler.output_path.read_text().splitlines()[-1]
 
 
-run_main(check)
+run_script(check)

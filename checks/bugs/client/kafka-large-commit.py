@@ -1,13 +1,20 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """The Kafka example must publish a payout to 25,000 accounts, and what follows it."""
-from common import *
+import re, time
+
+from checks.harness.kafka import KafkaExample
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 PUBLISH_TIMEOUT_SECONDS = 140
 
 
 def check():
     account_count = 2_000 if IS_CONTROL else 25_000
-    with Cluster(heap_mb=768) as cluster, KafkaExample(cluster, "{merchant:") as kafka:
-        cluster.run_cli("feed", "--connect", cluster.addresses, "--retention", "1h")
+    with LocalCluster(heap_mb=768) as cluster, KafkaExample(cluster, "{merchant:") as kafka:
+        cluster.run_command("feed", "--connect", cluster.addresses, "--retention", "1h")
         publisher = kafka.start_publisher()
         operations = [word for index in range(account_count) for word in ("ADD", f"{{merchant:{index}}}:balance", 500)]
         reply = Connection(cluster.ports[0]).call("TXN.EXEC", "payout:1", *operations)
@@ -25,4 +32,4 @@ def check():
                       f"the publisher exited {len(errors)} times: {errors}")
 
 
-run_main(check)
+run_script(check)

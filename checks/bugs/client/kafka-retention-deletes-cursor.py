@@ -1,8 +1,16 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """The Kafka publisher must not silently skip commits that the feed still has, after Kafka's retention has deleted its cursor.
 
 The publisher is stopped for 12 s, during which one payment commits. Kafka's retention is 8 s, or with --control one hour.
 """
-from common import *
+import time
+from pathlib import Path
+
+from checks.harness.kafka import KafkaExample
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 
 class ShortRetentionExample(KafkaExample):
@@ -15,8 +23,8 @@ class ShortRetentionExample(KafkaExample):
 
 
 def check():
-    with Cluster("--servers", 1) as cluster, ShortRetentionExample(cluster, "balance:") as kafka:
-        cluster.run_cli("feed", "--connect", cluster.addresses, "--retention", "1h")
+    with LocalCluster("--servers", 1) as cluster, ShortRetentionExample(cluster, "balance:") as kafka:
+        cluster.run_command("feed", "--connect", cluster.addresses, "--retention", "1h")
         kafka.start_publisher().kill()
         assert Connection(cluster.ports[0]).call("ADD", "balance:1", 500) == "OK"
         time.sleep(12)
@@ -27,4 +35,4 @@ def check():
         return payment_count != 1, f"the topic has the payment {payment_count} times; output: {publisher.output_path.read_text().strip()}"
 
 
-run_main(check)
+run_script(check)

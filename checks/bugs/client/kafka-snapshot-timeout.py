@@ -1,6 +1,13 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """The Kafka example must start on a store whose first scan takes more than a minute."""
 from concurrent.futures import ThreadPoolExecutor
-from common import *
+import re, time
+
+from checks.harness.kafka import KafkaExample
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 BATCH_KEY_COUNT = 10_000
 
@@ -17,10 +24,10 @@ def load_accounts(port, first_index):
 
 def check():
     account_count = 100_000 if IS_CONTROL else 600_000
-    with Cluster("--zone-rtt-ms", 100, heap_mb=768) as cluster, KafkaExample(cluster, "account:") as kafka:
+    with LocalCluster("--zone-rtt-ms", 100, heap_mb=768) as cluster, KafkaExample(cluster, "account:") as kafka:
         with ThreadPoolExecutor(3) as pool:
             list(pool.map(lambda index: load_accounts(cluster.ports[index % 3], index), range(0, account_count, BATCH_KEY_COUNT)))
-        cluster.run_cli("feed", "--connect", cluster.addresses, "--retention", "1h")
+        cluster.run_command("feed", "--connect", cluster.addresses, "--retention", "1h")
         publisher, start_time = kafka.start_class("example.FeedPublisher"), time.monotonic()
         while "Publishing" not in publisher.output_path.read_text() and publisher.poll() is None:
             assert time.monotonic() - start_time < 200, "the publisher has neither started nor failed"
@@ -30,4 +37,4 @@ def check():
             f"{account_count} accounts: after {time.monotonic() - start_time:.0f} s the publisher's exit code is {publisher.poll()} {errors[-1:]}")
 
 
-run_main(check)
+run_script(check)

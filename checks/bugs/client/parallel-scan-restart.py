@@ -1,9 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Slot ranges that one transaction scans in parallel must survive the restart of one server."""
-from common import *
+import signal, time
+
+from checks.harness.java import JavaProgram
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check():
-    with Cluster("--shards", 6) as cluster:
+    with LocalCluster("--shards", 6) as cluster:
         range_count = 1 if IS_CONTROL else 4
         with JavaProgram("ParallelScan.java", cluster.addresses, range_count) as program:
             coordinator_id = int(program.read_until("PAUSED"))
@@ -19,4 +25,4 @@ def check():
         return not result.startswith("complete"), f"{range_count} ranges: {result}"
 
 
-run_main(check)
+run_script(check)

@@ -1,6 +1,13 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A feed consumer that stops reading must not make the server refuse other clients' transactions."""
 import urllib.request
-from common import *
+import json, re, signal, subprocess, time
+
+from checks.harness.java import create_environment
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 SHARD_COUNT = 14
 VALUE = b"x" * (1 << 20)
@@ -14,8 +21,8 @@ def read_memory_share(cluster):
 
 
 def check():
-    with Cluster("--servers", 1, "--shards", SHARD_COUNT, heap_mb=768) as cluster:
-        cursor = json.loads(cluster.run_cli("feed", "--connect", cluster.addresses, "--retention", "1h", "--json"))["oldest_cursor"]
+    with LocalCluster("--servers", 1, "--shards", SHARD_COUNT, heap_mb=768) as cluster:
+        cursor = json.loads(cluster.run_command("feed", "--connect", cluster.addresses, "--retention", "1h", "--json")[1])["oldest_cursor"]
         connection, deadline = Connection(cluster.ports[0]), time.monotonic() + 120
         for tag in range(4 * SHARD_COUNT):
             while connection.call("MSET", *[word for index in range(8) for word in (f"{{{tag}}}:{index}", VALUE)]) != "OK":
@@ -23,7 +30,7 @@ def check():
                 time.sleep(0.1)
         time.sleep(5)
         consumer = subprocess.Popen([cluster.launcher, "changes", "--connect", cluster.addresses, "--from", cursor],
-                                    env=create_command_environment(PROBEKV_JAVA_OPTS="-Xmx1g"), stdout=subprocess.DEVNULL)
+                                    env=create_environment("-Xmx1g", uses_optimizing_jit=True), stdout=subprocess.DEVNULL)
         try:
             # The consumer runs in short slices, and stays paused once it has requested its pages.
             deadline = time.monotonic() + 40
@@ -44,4 +51,4 @@ def check():
             f"{len(errors)} of {len(replies)} SETs of 1 MiB failed in 8 s, with {memory_share:.0%} of the memory budget in use {errors[:1]}")
 
 
-run_main(check)
+run_script(check)

@@ -1,9 +1,13 @@
-"""One transaction within the limits must not stop the servers for other clients."""
-import os
+# resources: cpus=3 memory_gb=4 seconds=30
 
-os.environ.setdefault("PROBEKV_JAVA_OPTS", "")  # The optimizing compiler, as in production.
+"""One transaction within the limits must not stop the servers for other clients."""
 from collections import Counter
-from common import *
+import threading, time
+
+from checks.harness.java import JavaProgram
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 KEY_COUNT = 90_000
 KEY_PREFIX = "account:"
@@ -11,7 +15,7 @@ MAX_COMMAND_SECONDS = 2
 
 
 def check():
-    with Cluster(heap_mb=1024) as cluster:
+    with LocalCluster(heap_mb=1024, uses_optimizing_jit=True) as cluster:
         samples, stop_event = [], threading.Event()
 
         def write_free_keys(port):
@@ -38,4 +42,4 @@ def check():
             f"outcomes {dict(Counter(outcome for _, outcome in samples))}")
 
 
-run_main(check)
+run_script(check)

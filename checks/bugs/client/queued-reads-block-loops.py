@@ -1,12 +1,17 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Transactions whose parallel reads wait for a lock must not stop the servers for other clients.
 
 --control reads the same keys with one getAll.
 """
-import os
-
-os.environ.setdefault("PROBEKV_JAVA_OPTS", "")  # The optimizing compiler, as in production.
 from collections import Counter
-from common import *
+import os, re, threading, time
+from pathlib import Path
+
+from checks.harness.java import JavaProgram
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 TRANSACTION_COUNT = int(os.environ.get("TRANSACTION_COUNT", 600))
 KEY_COUNT = int(os.environ.get("KEY_COUNT", 250))
@@ -22,7 +27,7 @@ def read_usage(cluster):
 
 
 def check():
-    with Cluster(heap_mb=1024) as cluster:
+    with LocalCluster(heap_mb=1024, uses_optimizing_jit=True) as cluster:
         samples, stop_event = [], threading.Event()
 
         def write_free_keys(port):
@@ -63,4 +68,4 @@ def check():
             f"outcomes {dict(Counter(outcome for _, outcome in samples))}")
 
 
-run_main(check)
+run_script(check)

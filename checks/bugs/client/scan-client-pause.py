@@ -1,11 +1,17 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A scan must survive 35 s without contact to its client; the documented limit is 2 minutes."""
-from common import *
+import signal, time
+
+from checks.harness.java import JavaProgram
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.script import IS_CONTROL, run_script
 
 PAUSE_SECONDS = 35
 
 
 def check():
-    with Cluster() as cluster, JavaProgram("PausedScan.java", cluster.addresses) as program:
+    with LocalCluster() as cluster, JavaProgram("PausedScan.java", cluster.addresses) as program:
         program.read_until("PAUSED")
         # In the control only the consumer waits, and the process keeps running.
         if not IS_CONTROL:
@@ -17,4 +23,4 @@ def check():
         return not result.startswith("complete"), result
 
 
-run_main(check)
+run_script(check)

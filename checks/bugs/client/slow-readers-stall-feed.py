@@ -1,8 +1,16 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Four clients that steadily read large MGET replies must not stop the feed and a continuous backup.
 
 --control reads the same replies at full speed.
 """
-from common import *
+import socket, subprocess, threading, time
+from pathlib import Path
+
+from checks.harness.java import create_environment
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, encode_command
+from checks.harness.script import IS_CONTROL, run_script
 
 READER_COUNT = 4
 READ_BYTES_PER_SECOND = 200_000
@@ -17,17 +25,17 @@ def read_slowly(connection, stop_event):
 
 
 def check():
-    with Cluster("--servers", 3, "--shards", 3, heap_mb=768) as cluster:
+    with LocalCluster("--servers", 3, "--shards", 3, heap_mb=768) as cluster:
         writer = Connection(cluster.ports[0])
         for key in LARGE_KEYS:
             while writer.call("SET", key, b"x" * (1 << 20)) != "OK":
                 time.sleep(0.2)
-        cluster.run_cli("feed", "--connect", cluster.addresses, "--retention", "1h")
+        cluster.run_command("feed", "--connect", cluster.addresses, "--retention", "1h")
         feed_path, log_path = Path(cluster.root, "feed.jsonl"), Path(cluster.root, "backup.log")
         consumer = subprocess.Popen([cluster.launcher, "changes", "--connect", cluster.addresses],
-                                    env=create_command_environment(), stdout=feed_path.open("w"))
+                                    env=create_environment(), stdout=feed_path.open("w"))
         backup = subprocess.Popen([cluster.launcher, "backup", "--connect", cluster.addresses, "--continuous", cluster.root + "/backup"],
-                                  env=create_command_environment(), stdout=log_path.open("w"), stderr=subprocess.STDOUT)
+                                  env=create_environment(), stdout=log_path.open("w"), stderr=subprocess.STDOUT)
         stop_event = threading.Event()
         try:
             deadline = time.monotonic() + 60
@@ -67,4 +75,4 @@ def check():
         return max_stall > 4, f"the feed delivered {delivered_count} of {write_count} acknowledged commits, and stalled for {max_stall:.1f} s"
 
 
-run_main(check)
+run_script(check)

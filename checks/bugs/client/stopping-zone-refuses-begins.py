@@ -1,14 +1,21 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Two stopping servers of one zone must not keep attracting the new transactions that they refuse.
 
 One idle transaction holds unrelated locks during their SIGTERM. --control stops only one of the two.
 """
-from common import *
+import signal, time
+
+from checks.harness.java import JavaProgram
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 MAX_REFUSAL_SPAN_MS = 1500
 
 
 def check():
-    with Cluster("--servers", 6, "--shards", 12) as cluster, JavaProgram("ShutdownTraffic.java", cluster.addresses) as program:
+    with LocalCluster("--servers", 6, "--shards", 12) as cluster, JavaProgram("ShutdownTraffic.java", cluster.addresses) as program:
         program.read_until("READY")
         holder = Connection(cluster.ports[0])
         assert get_outcome(holder.call("TXN.BEGIN", "GETFORUPDATE", *[f"held:{index}" for index in range(120)])) == "OK"
@@ -20,4 +27,4 @@ def check():
         return span_ms > MAX_REFUSAL_SPAN_MS, f"one client got {refusal_count} refusals over {span_ms} ms"
 
 
-run_main(check)
+run_script(check)

@@ -1,10 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """The first page of a scan must not block the servers because its transaction began some seconds earlier.
 
 Twelve read-only transactions read one key. Another client makes 1.6 million small writes to 2,000 keys. Each transaction then
 scans a prefix that has no key, while clients of all servers set one key. --control begins the transactions after the writes.
 """
 import os, threading, time
-from common import IS_CONTROL, Cluster, Connection, call_until_accepted, get_outcome, run_script
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 SCAN_COUNT = int(os.environ.get("SCAN_COUNT", 12))
 SHARD_COUNT = int(os.environ.get("SHARD_COUNT", 64))
@@ -14,7 +19,7 @@ MAX_LATENCY_SECONDS = 2.5
 
 
 def run_small_writes(port, stop_event, latencies):
-    connection = Connection(port)
+    connection = Connection(port, 90)
     while not stop_event.wait(0.02):
         start_time = time.monotonic()
         try:
@@ -28,20 +33,20 @@ def begin_transactions(readers):
 
 
 def run_scenario():
-    with Cluster("--shards", SHARD_COUNT, "--server-option", "no-balancing=true", heap_mb=1536) as cluster:
-        writer, *readers = [Connection(cluster.ports[0]) for _ in range(SCAN_COUNT + 1)]
+    with LocalCluster("--shards", SHARD_COUNT, "--server-option", "no-balancing=true", heap_mb=1536, uses_optimizing_jit=True) as cluster:
+        writer, *readers = [Connection(cluster.ports[0], 90) for _ in range(SCAN_COUNT + 1)]
         tokens = [] if IS_CONTROL else begin_transactions(readers)
         start_time = time.monotonic()
         pairs = [part for index in range(KEY_COUNT) for part in (f"account:{index}", 1)]
         for batch in range(BATCH_COUNT):
-            call_until_accepted(writer, "MSET", *pairs)
+            writer.call_until_success("MSET", *pairs, attempt_count=200, interval_seconds=0.05)
             if batch % 100 == 0:
                 # Restarts the idle timeout.
                 for reader, token in zip(readers, tokens):
                     reader.call_checked("TXN.GET", token, "report")
         print(f"the writes took {time.monotonic() - start_time:.1f} s")
         tokens = tokens or begin_transactions(readers)
-        first_election_count = cluster.read_metric("replication_elections_total")
+        first_election_count = cluster.sum_metric("replication_elections_total")
         stop_event, latencies = threading.Event(), []
         threads = [threading.Thread(target=run_small_writes, args=(port, stop_event, latencies), daemon=True)
                    for port in cluster.ports]
@@ -54,7 +59,7 @@ def run_scenario():
         stop_event.set()
         for thread in threads:
             thread.join()
-        election_count = cluster.read_metric("replication_elections_total") - first_election_count
+        election_count = cluster.sum_metric("replication_elections_total") - first_election_count
         return max(latencies) > MAX_LATENCY_SECONDS, (
             f"the slowest SET took {max(latencies):.1f} s; {election_count:.0f} elections; the scans got {outcomes}")
 

@@ -1,9 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """The only open scan of a cluster survives the loss of its shard's leader.
 
 Before it, 16 scans ended with TXN.COMMIT while the shard was between two leaders, so no leader got their releases.
 --control: those scans end just before that failover.
 """
-from common import *
+import signal, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, RespError
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def find_leader_index(cluster):
@@ -17,10 +23,10 @@ def begin_scan(connection):
 
 
 def run_scenario():
-    with Cluster("--shards", 1, "--server-option", "no-balancing=true") as cluster:
+    with LocalCluster("--shards", 1, "--server-option", "no-balancing=true", uses_optimizing_jit=True) as cluster:
         leader_index = find_leader_index(cluster)
-        connection = Connection(cluster.ports[leader_index - 1])
-        call_until_accepted(connection, "MSET", *[word for index in range(100) for word in (f"account:{index}", 1)])
+        connection = Connection(cluster.ports[leader_index - 1], 90)
+        connection.call_until_success("MSET", *[word for index in range(100) for word in (f"account:{index}", 1)], attempt_count=200, interval_seconds=0.05)
         tokens = [begin_scan(connection)[0] for _ in range(16)]
         if not IS_CONTROL:
             cluster.send_signal(leader_index, signal.SIGSTOP)
@@ -28,11 +34,11 @@ def run_scenario():
             connection.call_checked("TXN.COMMIT", token)
         time.sleep(0.5)
         cluster.send_signal(leader_index, signal.SIGSTOP)
-        call_until_accepted(connection, "SET", "other", 1)
+        connection.call_until_success("SET", "other", 1, attempt_count=200, interval_seconds=0.05)
         cluster.send_signal(leader_index, signal.SIGCONT)
         time.sleep(5)
         leader_index = find_leader_index(cluster)
-        connection = Connection(cluster.ports[leader_index - 1])
+        connection = Connection(cluster.ports[leader_index - 1], 90)
         token, cursor = begin_scan(connection)
         cluster.stop_server(leader_index)
         page = connection.call("TXN.SCAN", token, "account:", cursor, "COUNT", 100)

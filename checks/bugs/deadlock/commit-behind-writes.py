@@ -1,8 +1,14 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A holder's commit stays unread behind pipelined plain writes that wait for its lock.
 
 --control sends the same number of writes, none of them to the locked key.
 """
-from common import *
+import asyncio, os, time
+
+from checks.harness.async_resp import begin_transaction, open_connection, run_async_script
+from checks.harness.resp import RespError, encode_command
+from checks.harness.script import IS_CONTROL
 
 WRITE_COUNT = int(os.environ.get("WRITE_COUNT", 200_000))
 OBSERVATION_SECONDS = 60
@@ -42,4 +48,4 @@ async def run_case(cluster):
     return duration > 1.5 * baseline + 2, f"the lock was held for {duration:.1f} s; {baseline:.1f} s without blocked writes"
 
 
-run_script(run_case, "--servers", 3, "--shards", 6, "--server-option", "no-balancing=true", heap_mb=1024)
+run_async_script(run_case, "--servers", 3, "--shards", 6, "--server-option", "no-balancing=true", heap_mb=1024)

@@ -1,10 +1,16 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Requests that wait without a deadlock on an idle cluster must not be refused after a short pause of a server.
 
 Thirty payments each hold one account. Then 200 reports each request shared locks on all of them, and wait.
 The leader is paused for 350 ms, and the payments commit. --control omits the pause.
 """
 import collections
-from common import *
+import asyncio, signal
+
+from checks.harness.async_resp import begin_transaction, open_connection, run_async_script
+from checks.harness.resp import RespError, get_outcome
+from checks.harness.script import IS_CONTROL
 
 KEYS, REPORT_COUNT = [f"account:{index}" for index in range(30)], 200
 
@@ -34,4 +40,4 @@ async def run_case(cluster):
     return outcomes["OVERLOADED"] > 0, f"{dict(outcomes)}: {[reply for reply in replies if reply != 'OK'][:1]}"
 
 
-run_script(run_case, "--servers", 3, "--shards", 1)
+run_async_script(run_case, "--servers", 3, "--shards", 1)

@@ -1,8 +1,14 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A withdrawn commit's ADDMIN must wait for a pending debit, but its intent has no edge to that holder.
 
 --control replaces the refund's ADDMIN with SET, whose intent conflicts with the pending debit.
 """
-from common import *
+import asyncio, time
+
+from checks.harness.async_resp import begin_transaction, open_connection, run_async_script
+from checks.harness.resp import get_outcome
+from checks.harness.script import IS_CONTROL
 
 
 async def measure_cycle(cluster, index):
@@ -41,4 +47,4 @@ async def run_case(cluster):
     return late_count > 0, f"{late_count} of {len(durations)} cycles lasted over 3 s; longest {max(durations):.2f} s"
 
 
-run_script(run_case, "--servers", 3, "--shards", 6)
+run_async_script(run_case, "--servers", 3, "--shards", 6)

@@ -1,9 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A ring through keys whose number of shared holders varies around eight is not broken.
 
 --control uses 40 readers instead of 15, so that every key always has more than eight holders.
 """
 import random
-from common import *
+import asyncio, os, time
+
+from checks.harness.async_resp import begin_transaction, open_connection, run_async_script
+from checks.harness.resp import get_outcome
+from checks.harness.script import IS_CONTROL
 
 RING_LENGTH = int(os.environ.get("RING_LENGTH", 100))
 READER_COUNT = int(os.environ.get("READER_COUNT", 40 if IS_CONTROL else 15))
@@ -55,5 +61,5 @@ async def run_case(cluster):
                             f"busiest loop {utilization:.0%}")
 
 
-run_script(run_case, "--servers", 3, "--shards", os.environ.get("SHARD_COUNT", 24),
+run_async_script(run_case, "--servers", 3, "--shards", os.environ.get("SHARD_COUNT", 24),
            "--zone-rtt-ms", os.environ.get("ZONE_RTT_MS", 0))

@@ -1,9 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Permits do not limit an upgrade storm whose transactions begin with IDEMPOTENCY.
 
 --control leaves out IDEMPOTENCY. The storm also shows with SHARD_COUNT=256 in the environment and --control.
 """
 import collections, itertools, random
-from common import *
+import asyncio, os, time
+
+from checks.harness.async_resp import open_connection, run_async_script
+from checks.harness.resp import RespError, get_outcome
+from checks.harness.script import IS_CONTROL
 
 CLIENT_COUNT, WARM_UP_SECONDS, MEASURED_SECONDS = 300, 5, 20
 KEYS = [f"account:{index}" for index in range(6)]
@@ -39,4 +45,4 @@ async def run_case(cluster):
                                               f"{ratio:.0f} DEADLOCK errors per commit; {dict(outcomes)}")
 
 
-run_script(run_case, "--servers", 3, "--shards", os.environ.get("SHARD_COUNT", 6), "--zone-rtt-ms", 2)
+run_async_script(run_case, "--servers", 3, "--shards", os.environ.get("SHARD_COUNT", 6), "--zone-rtt-ms", 2)

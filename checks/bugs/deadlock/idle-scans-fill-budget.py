@@ -1,9 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """The idle scans of one connection must not make the server refuse a light connection's writes.
 
 --control starts the same scans before the values change, so they copy nothing.
 """
 import collections
-from common import *
+import asyncio
+
+from checks.harness.async_resp import open_connection, run_async_script
+from checks.harness.resp import RespError, get_outcome
+from checks.harness.script import IS_CONTROL
 
 
 async def run_case(cluster):
@@ -33,4 +39,4 @@ async def run_case(cluster):
     return any(not outcome.endswith("OK") for outcome in outcomes), str(dict(outcomes))
 
 
-run_script(run_case, "--servers", 1, "--shards", 1, heap_mb=768)
+run_async_script(run_case, "--servers", 1, "--shards", 1, heap_mb=768)

@@ -1,8 +1,14 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A commit of 90,000 writes that waits for a holder must not cost that holder, or bystanders, their locks.
 
 --control writes 9,000 of the holder's keys.
 """
-from common import *
+import asyncio, time
+
+from checks.harness.async_resp import begin_transaction, open_connection, run_async_script
+from checks.harness.resp import get_outcome
+from checks.harness.script import IS_CONTROL
 
 KEY_COUNT, ROUND_COUNT = 90_000, 3
 
@@ -36,4 +42,4 @@ async def run_case(cluster):
     return failure_count > 0, f"transactions lost their locks in {failure_count} of {ROUND_COUNT} rounds"
 
 
-run_script(run_case, "--servers", 3, "--shards", 6, heap_mb=1024)
+run_async_script(run_case, "--servers", 3, "--shards", 6, heap_mb=1024)

@@ -1,8 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """After a leader change, one commit's lock wait again fails unrelated Java scans and blocks the start of a backup.
 
 --control kills no server.
 """
-from common import *
+import asyncio, signal, subprocess, time
+from pathlib import Path
+
+from checks.harness.async_resp import begin_transaction, open_connection, run_async_script
+from checks.harness.script import IS_CONTROL
+from checks.harness.slots import find_shard_key
 
 SCAN_SOURCE = """
 import io.probekv.client.*;
@@ -33,10 +40,10 @@ async def run_case(cluster):
     for start in range(0, 10_000, 500):
         await connection.call_checked("MSET", *(part for index in range(start, start + 500) for part in (f"report:{index}", 1)))
     assert any(shard["leader_id"] == 3 for shard in shards), "server 3 leads no shard"
-    account = find_key(next(shard for shard in shards if shard["leader_id"] == 1), "account")
+    account = find_shard_key(next(shard for shard in shards if shard["leader_id"] == 1), "account")
     holder = await begin_transaction(port, "GETFORUPDATE", account)
     writer = await begin_transaction(port, "LOCKTIMEOUT", 25_000)
-    receipts = [part for shard in shards for part in ("SET", find_key(shard, "receipt"), 1)]
+    receipts = [part for shard in shards for part in ("SET", find_shard_key(shard, "receipt"), 1)]
     commit = asyncio.create_task(writer.call("TXN.COMMIT", "SET", account, 1, *receipts))
     await asyncio.sleep(0.5)
     if not IS_CONTROL:
@@ -51,7 +58,7 @@ async def run_case(cluster):
         capture_output=True, text=True, timeout=60, check=True))
     assert not commit.done(), f"the commit ended early: {commit.result()}"
     start_time = time.monotonic()
-    await asyncio.to_thread(cluster.run_cli, "backup", "--connect", cluster.addresses, cluster.root + "/backup")
+    await asyncio.to_thread(cluster.run_command, "backup", "--connect", cluster.addresses, cluster.root + "/backup")
     duration, has_awaited_commit = time.monotonic() - start_time, commit.done()
     scan_result = (await scan).stdout.strip()
     holder.close()
@@ -59,4 +66,4 @@ async def run_case(cluster):
         f"the backup took {duration:.1f} s, and ended {'after' if has_awaited_commit else 'during'} the lock wait; scan {scan_result}")
 
 
-run_script(run_case, "--servers", 3, "--shards", 6, "--server-option", "no-balancing=true")
+run_async_script(run_case, "--servers", 3, "--shards", 6, "--server-option", "no-balancing=true")

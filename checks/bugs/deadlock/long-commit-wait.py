@@ -1,8 +1,14 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Without a fault, a commit that has waited over 13 s for a lock fails with OUTCOME_UNKNOWN or UNAVAILABLE.
 
 --control waits 8 s instead of 38 s.
 """
-from common import *
+import asyncio
+
+from checks.harness.async_resp import begin_transaction, open_connection, run_async_script
+from checks.harness.resp import get_outcome
+from checks.harness.script import IS_CONTROL
 
 WAIT_SECONDS = 8 if IS_CONTROL else 38
 
@@ -48,4 +54,4 @@ async def run_case(cluster):
     return bool(mismatches), ", ".join(mismatches) or "all four replies had the expected code"
 
 
-run_script(run_case, "--servers", 3, "--shards", 6)
+run_async_script(run_case, "--servers", 3, "--shards", 6)

@@ -1,10 +1,16 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """The detector still saturates an idle cluster if many transactions each share a few keys with every other.
 
 Each client sends one TXN.BEGIN GETFORUPDATE of random keys, commits once it is granted, and does not retry.
 --control puts the same keys under one hash tag: as many locks and queued requests, but few cycles.
 """
 import collections, random
-from common import *
+import asyncio, os, time
+
+from checks.harness.async_resp import open_connection, run_async_script
+from checks.harness.resp import encode_command, get_outcome
+from checks.harness.script import IS_CONTROL
 
 TRANSACTION_COUNT, REQUEST_KEY_COUNT, KEY_COUNT = 500, int(os.environ.get("REQUEST_KEY_COUNT", 300)), 20_000
 TAG = "{batch}" if IS_CONTROL else ""
@@ -45,4 +51,4 @@ async def run_case(cluster):
     return await measure_round(cluster, TRANSACTION_COUNT)
 
 
-run_script(run_case, "--servers", 3, "--shards", 6, heap_mb=1024)
+run_async_script(run_case, "--servers", 3, "--shards", 6, heap_mb=1024)

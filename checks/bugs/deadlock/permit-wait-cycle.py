@@ -1,8 +1,14 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Two transactions that each hold the key that the other one requests both wait for a permit.
 
 --control leaves out the unrelated waiters that occupy the permits.
 """
-from common import *
+import asyncio, json, os, time
+
+from checks.harness.async_resp import begin_transaction, open_connection, run_async_script
+from checks.harness.resp import get_outcome
+from checks.harness.script import IS_CONTROL
 
 SLOW_KEY_COUNT = int(os.environ.get("SLOW_KEY_COUNT", 2))
 
@@ -49,7 +55,7 @@ async def run_case(cluster):
     second = asyncio.create_task(lock_and_commit(port, "second", "account:a", "account:b"))
 
     await asyncio.sleep(0.2)
-    report = await asyncio.to_thread(cluster.run_cli, "locks", "--connect", cluster.addresses, "--json")
+    _, report = await asyncio.to_thread(cluster.run_command, "locks", "--connect", cluster.addresses, "--json")
     report_time = time.monotonic()
     holders = {lock["key"]: [holder["label"] for holder in lock["holders"]]
                for lock in json.loads(report)["locks"] if lock["key"].startswith("account:")}
@@ -62,4 +68,4 @@ async def run_case(cluster):
     return has_cycle and min(end_time for _, end_time in results) - report_time > 2, summary
 
 
-run_script(run_case, "--servers", 3, "--shards", 6)
+run_async_script(run_case, "--servers", 3, "--shards", 6)

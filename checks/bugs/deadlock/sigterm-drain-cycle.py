@@ -1,9 +1,16 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A graceful stop must let transactions finish that lock two keys in two requests.
 
 Clients of two servers run 100 ms transfers on their own keys, while the third gets SIGTERM. No two clients share a key.
 --control locks both keys in the first request.
 """
-from common import *
+import asyncio, os, signal, time
+
+from checks.harness.async_resp import open_connection, run_async_script
+from checks.harness.resp import get_outcome
+from checks.harness.script import IS_CONTROL
+from checks.harness.slots import find_shard_key
 
 CLIENT_COUNT, THINK_SECONDS = 40, float(os.environ.get("THINK_SECONDS", 0.1))
 
@@ -17,7 +24,7 @@ async def run_case(cluster):
 
     async def run_transfers(index):
         connection = await open_connection(cluster.ports[index % 2])
-        payer, payee = find_key(shards[index % 2], f"payer:{index}"), find_key(shards[1 - index % 2], f"payee:{index}")
+        payer, payee = find_shard_key(shards[index % 2], f"payer:{index}"), find_shard_key(shards[1 - index % 2], f"payee:{index}")
         await asyncio.sleep(index * THINK_SECONDS / CLIENT_COUNT)
         while not stop_event.is_set():
             start_time = time.monotonic()
@@ -42,4 +49,4 @@ async def run_case(cluster):
                                f"the slowest took {max(seconds for _, seconds in results):.2f} s: {failures[:1]}")
 
 
-run_script(run_case, "--servers", 3, "--shards", 6)
+run_async_script(run_case, "--servers", 3, "--shards", 6)

@@ -1,8 +1,14 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Two transactions that take only shared locks get DEADLOCK once the keys' TTLs have passed.
 
 --control gives the keys a TTL that does not pass during the run.
 """
-from common import *
+import asyncio
+
+from checks.harness.async_resp import begin_transaction, open_connection, run_async_script
+from checks.harness.resp import get_outcome
+from checks.harness.script import IS_CONTROL
 
 TTL_MS = 600_000 if IS_CONTROL else 500
 
@@ -28,4 +34,4 @@ async def run_case(cluster):
     return deadlock_count > 0, f"{deadlock_count} of 5 pairs of readers got DEADLOCK"
 
 
-run_script(run_case, "--servers", 3, "--shards", 6)
+run_async_script(run_case, "--servers", 3, "--shards", 6)

@@ -1,3 +1,5 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """The detector's own work on one burst of wide requests saturates an otherwise idle cluster.
 
 Each client sends one TXN.BEGIN GETFORUPDATE of random keys, commits as soon as it is granted, and does not retry.
@@ -5,7 +7,11 @@ So an interval without any reply, in which every open transaction waits for a lo
 --control sends the same keys in every request: as many queued locks, but the detector skips them as redundant.
 """
 import collections, random
-from common import *
+import asyncio, os, time
+
+from checks.harness.async_resp import open_connection, run_async_script
+from checks.harness.resp import encode_command, get_outcome
+from checks.harness.script import IS_CONTROL
 
 TRANSACTION_COUNT = int(os.environ.get("TRANSACTION_COUNT", 60))
 REQUEST_KEY_COUNT = int(os.environ.get("REQUEST_KEY_COUNT", 3000))
@@ -66,4 +72,4 @@ async def run_case(cluster):
                                                  f"slowest unrelated payment {max(latencies):.1f} s")
 
 
-run_script(run_case, "--servers", 3, "--shards", 6, heap_mb=int(os.environ.get("HEAP_MB", 1024)))
+run_async_script(run_case, "--servers", 3, "--shards", 6, heap_mb=int(os.environ.get("HEAP_MB", 1024)))

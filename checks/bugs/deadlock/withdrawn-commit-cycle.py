@@ -1,8 +1,14 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A withdrawn commit waits for one key alone, which hides its cycle through another key.
 
 --control writes the same keys with SET instead of ADD, so the commit is not withdrawn.
 """
-from common import *
+import asyncio, time
+
+from checks.harness.async_resp import begin_transaction, run_async_script
+from checks.harness.resp import get_outcome
+from checks.harness.script import IS_CONTROL
 
 OPERATION = "SET" if IS_CONTROL else "ADD"
 
@@ -34,4 +40,4 @@ async def run_case(cluster):
     return late_count > 0, f"{late_count} of {len(durations)} cycles lasted over 2 s; longest {max(durations):.2f} s"
 
 
-run_script(run_case, "--servers", 3, "--shards", 6)
+run_async_script(run_case, "--servers", 3, "--shards", 6)

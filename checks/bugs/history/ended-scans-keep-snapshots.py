@@ -1,13 +1,19 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """The only open scan of a cluster survives the loss of one server.
 
 Before it, 16 scans reach the 30 s idle timeout after their first page, and the application closes each of them.
 With --control those scans are closed before the idle timeout.
 """
-from common import *
+import signal
+
+from checks.harness.java import start_java
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check():
-    with Cluster("--shards", 6) as cluster:
+    with LocalCluster("--shards", 6) as cluster:
         client = start_java("EndedScans.java", cluster.addresses, IS_CONTROL)
         try:
             assert client.stdout.readline().strip() == "paused"
@@ -19,4 +25,4 @@ def check():
         return result != "OK 5000", f"the scan ended with: {result}"
 
 
-run_check(check)
+run_script(check)

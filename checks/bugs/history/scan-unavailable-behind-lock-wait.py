@@ -1,13 +1,19 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """On a healthy cluster, a scan of keys that nobody locks or writes does not get UNAVAILABLE.
 
 A commit of other keys waits 6 s for a lock, within its 10 s lock timeout. With --control that lock is free.
 """
 import threading
-from common import *
+import time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, RespError, encode_command
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check():
-    with Cluster("--shards", 4, "--server-option", "no-balancing=true") as cluster:
+    with LocalCluster("--shards", 4, "--server-option", "no-balancing=true") as cluster:
         holder, writer, reader = (Connection(port) for port in cluster.ports)
         assert reader.call("SET", "{report}:1", "1") == "OK"
         token = holder.call("TXN.BEGIN", "GETFORUPDATE", "unused" if IS_CONTROL else "account:0")[0]
@@ -21,4 +27,4 @@ def check():
         return isinstance(page, RespError), f"TXN.SCAN got {page}"
 
 
-run_check(check)
+run_script(check)

@@ -1,12 +1,18 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A scan survives the loss of one server, although another scan with the same snapshot timestamp has ended.
 
 With --control the scan that continues has a timestamp of its own. The check also passes if no two scans get one timestamp.
 """
-from common import *
+import signal
+
+from checks.harness.java import start_java
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check():
-    with Cluster("--shards", 6) as cluster:
+    with LocalCluster("--shards", 6) as cluster:
         client = start_java("EqualScans.java", cluster.addresses, IS_CONTROL)
         try:
             state = client.stdout.readline().strip()
@@ -21,4 +27,4 @@ def check():
         return result != "OK 500", f"the scan {state} and ended with: {result}"
 
 
-run_check(check)
+run_script(check)

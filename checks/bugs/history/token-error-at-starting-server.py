@@ -1,10 +1,16 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """After a command with a token gets an error, the transaction has ended: its locks are free and it cannot commit.
 
 Two transactions begin on server 1. Each sends one read to server 3 as soon as that accepts connections after a restart.
 With --control the reads are sent after server 3 has finished starting.
 """
 import threading
-from common import *
+import signal, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, RespError, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def connect_when_listening(port):
@@ -17,7 +23,7 @@ def connect_when_listening(port):
 
 
 def check():
-    with Cluster("--server-option", "no-balancing=true") as cluster:
+    with LocalCluster("--server-option", "no-balancing=true") as cluster:
         cluster.send_signal(2, signal.SIGTERM)
         while cluster.is_running(2):
             time.sleep(0.1)
@@ -42,4 +48,4 @@ def check():
             f"read: {get_outcome(replies[0])}; TXN.COMMIT of that token: {get_outcome(commit)}; retry from TXN.BEGIN: {get_outcome(retry)}")
 
 
-run_check(check)
+run_script(check)

@@ -1,19 +1,25 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """The victim of a deadlock is its youngest member, and a retry eventually wins, whatever the wall clocks say.
 
 The wall clock of server 1 is 10 minutes ahead for 3 s, and is then corrected. Afterwards a RESP transaction on server 1
 deadlocks with one that begins 200 ms later on server 2, and is retried with RETRY. With --control the clock stays right.
 It needs libfaketime.
 """
-from common import *
+import signal, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, encode_command, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 ATTEMPT_COUNT = 20
 
 
 def check():
-    with Cluster() as cluster:
+    with LocalCluster() as cluster:
         cluster.send_signal(0, signal.SIGKILL)
         time.sleep(1)
-        cluster.start_server_with_clock(0, 0)
+        cluster.start_server_with_clock(0, 0, heap_mb=512)
         cluster.wait_until_ready(0)
         older, younger = Connection(cluster.ports[0]), Connection(cluster.ports[1])
         cluster.set_clock_offset(0, 0 if IS_CONTROL else 600)
@@ -37,4 +43,4 @@ def check():
         return "DEADLOCK" in outcomes, f"the oldest transaction got DEADLOCK in {outcomes.count('DEADLOCK')} of {len(outcomes)} attempts"
 
 
-run_check(check)
+run_script(check)

@@ -1,10 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """`accept-loss` must resume a shard whose surviving replica missed the removal of a server that the newest map lacks."""
 import re
-from common import *
+import time
+
+from checks.harness.process_cluster import ProcessCluster, has_keys, write_keys
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
 
 
 def run_scenario():
-    with Cluster("abc", 1, "--no-balancing") as cluster:
+    with ProcessCluster("abc", 1, "--no-balancing") as cluster:
         cluster.join_server("a")
         cluster.join_server("b")  # Server 5 has no replica, and keeps the current map.
         write_keys(cluster[2], "committed")
@@ -33,4 +38,4 @@ def run_scenario():
         return True, "shard 1 is unavailable after 75 s although all three of its voters run"
 
 
-run_case(run_scenario)
+run_script(run_scenario)

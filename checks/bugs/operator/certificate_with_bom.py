@@ -1,8 +1,14 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A server must load a ca.crt that an editor saved as "UTF-8 with BOM", as the commands do.
 
 The control saves it with CRLF only.
 """
-from common import *
+import os, signal, subprocess, sys, tempfile
+from pathlib import Path
+
+from checks.harness.process_cluster import ProcessCluster
+from checks.harness.script import IS_CONTROL, require_setup, run_script, wait_until
 
 
 def check_case():
@@ -12,7 +18,7 @@ def check_case():
         os.environ["PROBEKV_TLS_DIR"] = str(certificates / "users/admin")
         contents = (b"" if IS_CONTROL else b"\xef\xbb\xbf") + (certificates / "server/ca.crt").read_bytes().replace(b"\n", b"\r\n")
         (certificates / "users/admin/ca.crt").write_bytes(contents)
-        with Cluster("a", 1, "--tls-dir", certificates / "server") as cluster:
+        with ProcessCluster("a", 1, "--tls-dir", certificates / "server") as cluster:
             server = cluster[1]
             server.stop(signal.SIGTERM)
             (certificates / "server/ca.crt").write_bytes(contents)
@@ -22,4 +28,4 @@ def check_case():
             return not server.is_running(), "the commands accept the file; the server: " + server.log_file.read_text().splitlines()[-1]
 
 
-run_case(check_case)
+run_script(check_case)

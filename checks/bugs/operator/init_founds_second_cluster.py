@@ -1,13 +1,18 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """`init` founds no cluster while a seed is unreachable or already in one.
 
 Three empty servers have each other as seeds. Server 3 hangs, `init` runs for server 1, and after its exit for server 2.
 With --concurrent there is no fault, and both run at once. The control has no fault, and 3 s between the two.
 """
-from common import *
+import signal, sys, time
+
+from checks.harness.process_cluster import ProcessCluster
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
 
 
 def check_case():
-    with Cluster("abc", 0) as cluster:
+    with ProcessCluster("abc", 0) as cluster:
         for server in cluster.servers.values():
             require_setup(wait_until(lambda: server.fetch_page("/health")[0] == 200, 60), f"server {server.number} does not listen")
         time.sleep(4)
@@ -31,4 +36,4 @@ def check_case():
         return len(cluster_ids) > 1, f"clusters {sorted(cluster_ids)}; SET NX of one key through servers 1 and 2: {replies}"
 
 
-run_case(check_case)
+run_script(check_case)

@@ -1,10 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """`init` on each host founds one cluster, also if some hosts are not seeds.
 
 Nine empty servers have the first three as seeds. Each of the other six hosts runs `init` for its own server, at once. A seed
 pauses until the commands have started, unless --no-pause is given. The control runs the commands one after another.
 The bug needs a random nonce of a non-seed below those of all seeds, so the script tries up to ROUND_COUNT clusters.
 """
-from common import *
+import collections, signal, sys, time
+
+from checks.harness.process_cluster import ProcessCluster
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
 
 ROUND_COUNT = 4
 
@@ -16,7 +21,7 @@ def read_cluster_id(server):
 
 def initialize_hosts():
     """Returns the server numbers by cluster id."""
-    with Cluster("abcabcabc", 0) as cluster:
+    with ProcessCluster("abcabcabc", 0) as cluster:
         servers = list(cluster.servers.values())
         for server in servers:
             require_setup(wait_until(lambda: server.fetch_page("/health")[0] == 200, 60), f"server {server.number} does not listen")
@@ -51,4 +56,4 @@ def check_case():
     return len(numbers_by_cluster) > 1, f"servers by cluster: {numbers_by_cluster}"
 
 
-run_case(check_case)
+run_script(check_case)

@@ -1,12 +1,17 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """On SIGTERM a server lets open transactions finish, for up to 5 s.
 
 Server 1 coordinates 60 transactions with one lock each, which commit 500 ms after the signal. The control sends no signal.
 """
-from common import *
+import time
+
+from checks.harness.process_cluster import KEYS, ProcessCluster, write_keys
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_case():
-    with Cluster("abc", 12) as cluster:
+    with ProcessCluster("abc", 12) as cluster:
         write_keys(cluster[1], "1")
         connection = cluster[1].connect()
         tokens_by_key = {key: connection.call("TXN.BEGIN", "GETFORUPDATE", key)[0] for key in KEYS[:60]}
@@ -18,4 +23,4 @@ def check_case():
         return bool(errors), f"{len(errors)} of {len(replies)} commits failed {errors[:1]}"
 
 
-run_case(check_case)
+run_script(check_case)

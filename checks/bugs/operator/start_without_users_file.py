@@ -1,8 +1,14 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A server that starts without users.txt must exit, fail /ready or raise ProbeKvCredentialsRefused.
 
 Server 3 gets a copy of the credentials without users.txt, and restarts. The control copies all files.
 """
-from common import *
+import os, shutil, signal, subprocess, sys, tempfile, time
+from pathlib import Path
+
+from checks.harness.process_cluster import ProcessCluster
+from checks.harness.script import IS_CONTROL, run_script, wait_until
 
 
 def check_case():
@@ -10,7 +16,7 @@ def check_case():
         certificates = Path(root, "certs")
         subprocess.run([sys.argv[1], "certs", "create", "--dir", certificates, "--hosts", "127.0.0.1"], check=True, capture_output=True)
         os.environ["PROBEKV_TLS_DIR"] = str(certificates / "users/admin")
-        with Cluster("abc", 12, "--tls-dir", certificates / "server") as cluster:
+        with ProcessCluster("abc", 12, "--tls-dir", certificates / "server") as cluster:
             shutil.copytree(certificates / "server", Path(root, "tls-3"),
                             ignore=None if IS_CONTROL else shutil.ignore_patterns("users.txt"))
             server = cluster[3]
@@ -27,4 +33,4 @@ def check_case():
                     f"/ready is {ready_status}, alert: {has_alert}; the admin gets: {output.splitlines()[0]}")
 
 
-run_case(check_case)
+run_script(check_case)

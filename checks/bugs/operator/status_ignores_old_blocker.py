@@ -1,13 +1,19 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Once a transaction is 5 s old and blocks another, `status` names it and `status --check` fails.
 
 A transaction locks one key, and after 8 s a key on another shard, for which a payment then waits.
 In the control both keys have one hash tag.
 """
-from common import *
+import json, time
+
+from checks.harness.process_cluster import ProcessCluster
+from checks.harness.resp import encode_command
+from checks.harness.script import IS_CONTROL, require_setup, run_script
 
 
 def check_case():
-    with Cluster("a", 12) as cluster:
+    with ProcessCluster("a", 12) as cluster:
         holder, waiter = cluster[1].connect(), cluster[1].connect()
         token = holder.call("TXN.BEGIN", "LABEL", "settlement", "GETFORUPDATE", "{merchant}:job" if IS_CONTROL else "job")[0]
         time.sleep(8)
@@ -20,4 +26,4 @@ def check_case():
         return exit_code == 0, f"status --check exited with {exit_code} while a transaction over 8 s old blocked a payment: {output.splitlines()[0]}"
 
 
-run_case(check_case)
+run_script(check_case)

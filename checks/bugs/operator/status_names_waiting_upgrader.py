@@ -1,13 +1,19 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """`status` must name a transaction that is 5 s old and blocks another.
 
 "payment" reads a key, then "stalled" reads it and stays idle. The payment's commit waits for "stalled".
 In the control, "stalled" reads first.
 """
-from common import *
+import time
+
+from checks.harness.process_cluster import KEYS, ProcessCluster, write_keys
+from checks.harness.resp import encode_command
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_case():
-    with Cluster("abc", 12) as cluster:
+    with ProcessCluster("abc", 12) as cluster:
         write_keys(cluster[1], "1")
         labels = ("stalled", "payment") if IS_CONTROL else ("payment", "stalled")
         connections, tokens = {label: cluster[1].connect() for label in labels}, {}
@@ -23,4 +29,4 @@ def check_case():
         return "stalled" not in named_labels, f"status names {named_labels}"
 
 
-run_case(check_case)
+run_script(check_case)

@@ -1,8 +1,13 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """One call of execute applies at most once if its record TTL is longer than its timeout, as docs/client-guide.md advises.
 
 One server is paused for 9 s under load. Each call has a timeout of 3 s. The record TTL is 5 s, or with --control one day.
 """
-from common import *
+import signal, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.script import IS_CONTROL, run_script
 
 RECORD_TTL_SECONDS = 86400 if IS_CONTROL else 5
 TIMEOUT_SECONDS = 3
@@ -10,7 +15,7 @@ PAUSE_SECONDS = 9
 
 
 def check_promise():
-    with Cluster("--shards", 6, "--zone-rtt-ms", 20) as cluster:
+    with LocalCluster("--shards", 6, "--zone-rtt-ms", 20) as cluster:
         program = cluster.start_java("ShortRecordTtl.java", cluster.addresses, RECORD_TTL_SECONDS, TIMEOUT_SECONDS)
         assert program.stdout.readline().strip() == "STARTED"
         time.sleep(4)

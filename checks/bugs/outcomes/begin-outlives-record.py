@@ -1,15 +1,21 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Two copies of the TXN.BEGIN IDEMPOTENCY payment of docs/resp.md, 0.5 s apart and with a record TTL of 5 s, apply once.
 
 The first copy's commit waits 7 s for the merchant's lock, or with --control 2 s. There is no fault.
 """
-from common import *
+import collections, threading, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, RespError, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 HOLD_SECONDS = 2 if IS_CONTROL else 7
 PAYMENT_COUNT = 10
 
 
 def check_promise():
-    with Cluster("--shards", 3) as cluster:
+    with LocalCluster("--shards", 3) as cluster:
         outcomes = []
 
         def send_payment(index):

@@ -1,10 +1,16 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """After a TXN.EXEC got TXN_TIMEOUT ("not committed", not retryable), no copy of it may commit.
 
 A transaction holds the payers' balances. A client sends each TXN.EXEC with TIMEOUT 2000 to a paused server, gets no reply within 1 s, and
 resends it to another server. After that reply the locks are released, and the server continues.
 With --no-fault no server is paused, and the first copy has the default timeout. With --control the first copy is not sent.
 """
-from common import *
+import collections, signal, sys, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 PAYMENT_COUNT = 12
 HAS_FAULT = "--no-fault" not in sys.argv
@@ -15,7 +21,7 @@ def create_payment(index, *options):
 
 
 def check_promise():
-    with Cluster("--shards", 3) as cluster:
+    with LocalCluster("--shards", 3) as cluster:
         indexes, holder = range(PAYMENT_COUNT), Connection(cluster.ports[1])
         for index in indexes:
             holder.call_until_success("MSET", f"{{c{index}}}:source", 100, f"{{c{index}}}:target", 0)

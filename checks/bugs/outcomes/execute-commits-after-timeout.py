@@ -1,13 +1,18 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A payment whose last execute call got TXN_TIMEOUT does not commit after every call has returned.
 
 A server is paused for about 5 s, while other transactions lock the merchants. Each call has a timeout of 2 s, and is repeated once after
 OUTCOME_UNKNOWN. Records have no TTL. With --control no server is paused.
 """
-from common import *
+import collections, signal, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_promise():
-    with Cluster("--shards", 6) as cluster:
+    with LocalCluster("--shards", 6) as cluster:
         program = cluster.start_java("RepeatBeforeCommit.java", cluster.addresses)
         assert program.stdout.readline().strip() == "LOCKED"
         if not IS_CONTROL:

@@ -1,9 +1,12 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A key that is reused with another request digest gets IDEMPOTENCY_MISMATCH. The control uses runIdempotent."""
-from common import *
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_promise():
-    with Cluster("--servers", 1) as cluster:
+    with LocalCluster("--servers", 1) as cluster:
         program = cluster.start_java("ExecuteDigest.java", cluster.addresses, "runIdempotent" if IS_CONTROL else "execute")
         outcome, balance = program.communicate(timeout=90)[0].split()
         return outcome == "OK", f"the second payment of 500, with another digest, got {outcome}; the merchant has {balance}"

@@ -1,20 +1,27 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A subscription and a continuous backup get every commit of their cluster, although one seed belongs to another cluster.
 
 All servers are killed just after 30 commits, and the other cluster's server restarts first. With --control it restarts last.
 """
-from common import *
+import os, signal, time
+
+from checks.harness.feed import list_feed_keys, parse_feed
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
 
 KEYS = [f"own:{index}" for index in range(30)]
 
 
 def check_promise():
-    with Cluster("--shards", 3) as own, Cluster("--servers", 1, "--shards", 3, port_offset=100) as other:
+    with LocalCluster("--shards", 3) as own, LocalCluster("--servers", 1, "--shards", 3, port_offset=100) as other:
         for cluster in (own, other):
             cluster.run_command("feed", "--connect", cluster.addresses, "--retention", "1h")
         seeds, path = f"{own.addresses},{other.addresses}", own.root + "/backup"
         consumer = own.start_command("changes", "--connect", seeds)
         backup = own.start_command("backup", "--connect", seeds, "--continuous", path)
-        wait_until(lambda: "restorable from" in backup.read_output() and parse_feed(consumer), 90, "the backup and the subscription")
+        wait_or_fail(lambda: "restorable from" in backup.read_output() and parse_feed(consumer), 90, "the backup and the subscription")
         connection, process_ids = Connection(own.ports[0]), [server["pid"] for server in own.servers]
         connection.call_until_success("SET", "first", 1)
         other.send_signal(0, signal.SIGKILL)
@@ -38,7 +45,7 @@ def check_promise():
         backup.terminate()
         backup.wait(30)
         print(f"exit codes before SIGTERM: {exit_codes}; verify-backup: {own.run_command('verify-backup', path, check=False)}")
-        with Cluster("--servers", 1, port_offset=150) as target:
+        with LocalCluster("--servers", 1, port_offset=150) as target:
             target.run_command("restore", "--connect", target.addresses, path)
             restored_keys = set(Connection(target.ports[0]).scan_keys())
         results = {"feed": set(list_feed_keys(consumer)), "restored backup": restored_keys}

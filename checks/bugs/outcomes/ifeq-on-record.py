@@ -1,9 +1,13 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """IFEQ is true for the value that GET returns. The key holds an idempotency record, or with --control a plain value."""
-from common import *
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_promise():
-    with Cluster("--servers", 1) as cluster:
+    with LocalCluster("--servers", 1) as cluster:
         connection = Connection(cluster.ports[0])
         connection.call_until_success(*(["SET", "payment", "COMMITTED"] if IS_CONTROL else ["TXN.EXEC", "payment", "ADD", "merchant", 500]))
         value = connection.call("GET", "payment")

@@ -1,14 +1,19 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """One call of execute or runIdempotent applies at most once, and an error other than OUTCOME_UNKNOWN means "not committed".
 
 The links between the three servers are cut for 7 s under load. The record TTL is 5 s, or with --control one day.
 """
-from common import *
+import time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.script import IS_CONTROL, run_script
 
 RECORD_TTL_SECONDS = 86400 if IS_CONTROL else 5
 
 
 def check_promise():
-    with Cluster("--shards", 6, "--zone-rtt-ms", 20) as cluster:
+    with LocalCluster("--shards", 6, "--zone-rtt-ms", 20) as cluster:
         program = cluster.start_java("ShortRecordTtl.java", cluster.addresses, RECORD_TTL_SECONDS)
         assert program.stdout.readline().strip() == "STARTED"
         time.sleep(4)

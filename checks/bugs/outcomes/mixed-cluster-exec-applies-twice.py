@@ -1,19 +1,25 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Copies of a TXN.EXEC that start within half of the record's TTL apply at most once, also during a rolling upgrade.
 
 OLD_LAUNCHER (release 1.0.0) creates the cluster, and server 1 restarts with LAUNCHER. Its payments with EX 6 commit, and are
 resent at once while a transaction locks their accounts for 7.5 s. With --control all servers are upgraded.
 """
-from common import *
+import collections, os, signal, sys, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, get_outcome
+from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
 
 PAYMENT_COUNT = 24
 
 
 def check_promise():
-    with Cluster("--shards", 6, launcher=os.environ["OLD_LAUNCHER"]) as cluster:
+    with LocalCluster("--shards", 6, launcher=os.environ["OLD_LAUNCHER"]) as cluster:
         cluster.launcher = sys.argv[1]
         for index in range(3 if IS_CONTROL else 1):
             cluster.send_signal(index, signal.SIGTERM)
-            wait_until(lambda: not cluster.is_running(index), 30, "the server's exit")
+            wait_or_fail(lambda: not cluster.is_running(index), 30, "the server's exit")
             cluster.start_servers("--server", cluster.servers[index]["id"])
         time.sleep(2)
         holder, indexes = Connection(cluster.ports[1]), range(PAYMENT_COUNT)

@@ -1,13 +1,18 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Copies of an execute that start within half of the record's TTL apply at most once, also from the previous release's client.
 
 The client of OLD_LAUNCHER (release 1.0.0) makes a payment with a record TTL of 6 s, and repeats it at once while its account
 is locked for 7.5 s. --control uses the client of LAUNCHER.
 """
-from common import *
+import os
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_promise():
-    with Cluster("--servers", 1) as cluster:
+    with LocalCluster("--servers", 1) as cluster:
         if not IS_CONTROL:
             cluster.launcher = os.environ["OLD_LAUNCHER"]
         first, second, start_ms, balance = cluster.start_java("RepeatBehindLock.java", cluster.addresses).communicate(timeout=90)[0].split()

@@ -1,12 +1,18 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """One execute of the previous release's client applies at most once, also if a copy waits in a paused server's socket.
 
 The client is that of OLD_LAUNCHER (release 1.0.0). --control uses the client of LAUNCHER.
 """
-from common import *
+import os
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.outcome_scenarios import check_execute_during_pause
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_promise():
-    with Cluster("--shards", 6, "--zone-rtt-ms", 20) as cluster:
+    with LocalCluster("--shards", 6, "--zone-rtt-ms", 20) as cluster:
         if not IS_CONTROL:
             cluster.launcher = os.environ["OLD_LAUNCHER"]
         return check_execute_during_pause(cluster)

@@ -1,13 +1,19 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A repeated execute of the previous release's client gets its stored outcome, also if it keeps an earlier failure's priority.
 
 The client of OLD_LAUNCHER (release 1.0.0) repeats a committed payment, whose record has 2 minutes left, with withAge(e.getAge()).
 Its account is locked. The control omits withAge.
 """
-from common import *
+import os
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_promise():
-    with Cluster("--servers", 1) as cluster:
+    with LocalCluster("--servers", 1) as cluster:
         cluster.launcher = os.environ["OLD_LAUNCHER"]
         program = cluster.start_java("RepeatWithAge.java", cluster.addresses, not IS_CONTROL)
         _, _, repeat, balance = program.communicate(timeout=90)[0].split()

@@ -1,13 +1,19 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A new execute call of the previous release's client commits on free keys, also if it keeps an earlier failure's priority.
 
 The client of OLD_LAUNCHER (release 1.0.0) repeats a payment once a second with withAge(e.getAge()) and a record TTL of 10 s.
 Its account is locked until 5 s after the first failure. --control uses the client of LAUNCHER.
 """
-from common import *
+import os, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_promise():
-    with Cluster("--servers", 1) as cluster:
+    with LocalCluster("--servers", 1) as cluster:
         if not IS_CONTROL:
             cluster.launcher = os.environ["OLD_LAUNCHER"]
         holder = Connection(cluster.ports[0])

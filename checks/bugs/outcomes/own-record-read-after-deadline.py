@@ -1,13 +1,16 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Copies of a runTransaction with withIdempotent and withRecordTtl that start within half of the TTL apply at most once.
 
 The function locks two accounts and then its record, whose TTL is 6 s. The second copy starts right after the first, and
 waits 7 s for an account's lock. With --control the TTL is one day.
 """
-from common import *
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_promise():
-    with Cluster("--servers", 1) as cluster:
+    with LocalCluster("--servers", 1) as cluster:
         program = cluster.start_java("OwnRecord.java", cluster.addresses, 86400 if IS_CONTROL else 6)
         first, second, start_ms, balance = program.communicate(timeout=90)[0].split()
         assert first == "PAID" and int(start_ms) < 2500, (first, start_ms)

@@ -1,21 +1,27 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A resent TXN.EXEC must not apply again when its shard's leader is paused between reading the resend and preparing it.
 
 A client sends 200 payments with a record TTL of 5 s, and resends them at once after their replies. Within 2 ms of the resend,
 the leader is paused for 6 s. This is tried up to 5 times. --replicated uses three servers, of which one is down.
 --control pauses the leader just before the resend.
 """
-from common import *
+import collections, os, signal, sys, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, encode_command, get_outcome
+from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
 
 IS_REPLICATED = "--replicated" in sys.argv
 PAYMENT_COUNT = 200
 
 
 def check_promise():
-    with Cluster("--servers", 3 if IS_REPLICATED else 1, "--shards", 1) as cluster:
+    with LocalCluster("--servers", 3 if IS_REPLICATED else 1, "--shards", 1) as cluster:
         if IS_REPLICATED:
             cluster.send_signal(cluster.get_status()["shards"][1]["leader_id"] % 3, signal.SIGKILL)
         for trial_index, delay_seconds in enumerate((0.001, 0.0005, 0.002, 0.0002, 0.001)):
-            wait_until(lambda: cluster.get_status()["shards"][1]["leader_id"], 30, "a leader")
+            wait_or_fail(lambda: cluster.get_status()["shards"][1]["leader_id"], 30, "a leader")
             leader_index = cluster.get_status()["shards"][1]["leader_id"] - 1
             leader_pid = cluster.servers[leader_index]["pid"]
             connection = Connection(cluster.ports[leader_index])

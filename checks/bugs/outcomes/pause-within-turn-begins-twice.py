@@ -1,9 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A repeated TXN.BEGIN IDEMPOTENCY must not get a token when its server is paused while it handles the command.
 
 A lone server commits 200 payments with a record TTL of 5 s. The client repeats them at once, and commits each one that gets a token.
 Within 2 ms of the repeats, the server is paused for 6 s. This is tried up to 5 times. --control pauses it just before the repeats.
 """
-from common import *
+import collections, os, signal, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, RespError, encode_command, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 PAYMENT_COUNT = 200
 
@@ -17,7 +23,7 @@ def commit_payments(connection, balance_keys):
 
 
 def check_promise():
-    with Cluster("--servers", 1, "--shards", 1) as cluster:
+    with LocalCluster("--servers", 1, "--shards", 1) as cluster:
         pid, connection = cluster.servers[0]["pid"], Connection(cluster.ports[0])
         for trial_index, delay_seconds in enumerate((0.001, 0.0005, 0.002, 0.0002, 0.001)):
             time.sleep(1.5)

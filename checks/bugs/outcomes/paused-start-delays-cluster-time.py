@@ -1,15 +1,21 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Restore --time T has no commit that began after T, while all wall clocks are right.
 
 All servers restart. The first is paused for about 8 s while the second starts, and the third starts later. With --control no server is paused.
 """
 import datetime
-from common import *
+import signal, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 TOLERANCE_SECONDS = 2
 
 
 def check_promise():
-    with Cluster("--shards", 3) as cluster:
+    with LocalCluster("--shards", 3) as cluster:
         path = cluster.root + "/backup"
         for index in range(3):
             cluster.send_signal(index, signal.SIGKILL)
@@ -33,7 +39,7 @@ def check_promise():
             connection.call_until_success("SET", f"after:{delays_seconds[-1]}", 1)
         backup.terminate()
         backup.wait(30)
-        with Cluster("--servers", 1, port_offset=100) as target:
+        with LocalCluster("--servers", 1, port_offset=100) as target:
             target.run_command("restore", "--connect", target.addresses, path, "--time", restore_time)
             keys = Connection(target.ports[0]).scan_keys()
         restored_delays = [delay for delay in delays_seconds if f"after:{delay}" in keys]

@@ -1,9 +1,17 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A user who was removed from users.txt is disconnected.
 
 The server's tls.crt is replaced by a renewed one without its tls.key, which the server refuses. Then the user "writer" is removed.
 With --last-user, tls.crt is unchanged and every user is removed. With --control, tls.crt is unchanged and only "writer" is removed.
 """
-from common import *
+import shutil, ssl, subprocess, sys, tempfile, time
+from pathlib import Path
+
+from checks.harness.java import create_environment
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 REMOVES_ALL_USERS = "--last-user" in sys.argv
 
@@ -23,7 +31,7 @@ def check_promise():
         server_directory = shutil.copytree(certificates / "server", Path(directory, "deployed"))
         context = ssl.create_default_context(cafile=server_directory / "ca.crt")
         context.load_cert_chain(certificates / "users/writer/tls.crt", certificates / "users/writer/tls.key")
-        with Cluster("--servers", 1, "--server-option", f"tls-dir={server_directory}") as cluster:
+        with LocalCluster("--servers", 1, "--server-option", f"tls-dir={server_directory}") as cluster:
             connection = Connection(cluster.ports[0], 10, context)
             connection.call_until_success("SET", "balance", 1000)
             if not IS_CONTROL and not REMOVES_ALL_USERS:

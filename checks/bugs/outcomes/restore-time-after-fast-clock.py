@@ -1,16 +1,22 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Restore --time T has every commit that was acknowledged before T, while all wall clocks are right.
 
 All servers restart with wall clocks that are 10 minutes ahead, and then restart with right clocks. With --control all clocks are always right.
 It needs libfaketime.
 """
 import datetime
-from common import *
+import signal, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, connect_when_listening
+from checks.harness.script import IS_CONTROL, run_script
 
 KEYS = [f"payment:{index}" for index in range(30)]
 
 
 def check_promise():
-    with Cluster("--shards", 3) as cluster:
+    with LocalCluster("--shards", 3) as cluster:
         path = cluster.root + "/backup"
         backup = cluster.start_continuous_backup(path)
         for index in range(3):
@@ -31,7 +37,7 @@ def check_promise():
         backup.terminate()
         backup.wait(30)
         print(cluster.run_command("verify-backup", path)[1])
-        with Cluster("--servers", 1, port_offset=100) as target:
+        with LocalCluster("--servers", 1, port_offset=100) as target:
             exit_code, output = target.run_command("restore", "--connect", target.addresses, path, "--time", restore_time, check=False)
             key_count = Connection(target.ports[0]).call_until_success("EXISTS", *KEYS)
         return exit_code == 0 and key_count < len(KEYS), (

@@ -1,15 +1,21 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Restore --time T has every commit that was acknowledged before T, although one server's wall clock is 0.9 s ahead.
 
 All servers restart. Two servers and the backup's host have right clocks. With --control all do. It needs libfaketime.
 """
 import datetime
-from common import *
+import signal, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, connect_when_listening
+from checks.harness.script import IS_CONTROL, run_script
 
 TOLERANCE_SECONDS = 0.3
 
 
 def check_promise():
-    with Cluster("--shards", 3) as cluster:
+    with LocalCluster("--shards", 3) as cluster:
         path = cluster.root + "/backup"
         for index in range(3):
             cluster.send_signal(index, signal.SIGKILL)
@@ -30,7 +36,7 @@ def check_promise():
         time.sleep(3)
         backup.terminate()
         backup.wait(30)
-        with Cluster("--servers", 1, port_offset=100) as target:
+        with LocalCluster("--servers", 1, port_offset=100) as target:
             print(target.run_command("restore", "--connect", target.addresses, path, "--time", restore_time.isoformat())[1])
             keys = Connection(target.ports[0]).scan_keys()
         missing_ages = [restore_time.timestamp() - acknowledgement_time

@@ -1,16 +1,22 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Restore --time T has no commit that began after T, although one server's wall clock is an hour behind.
 
 All servers restart, and that server leads the only shard because it has the longer log. Two servers and the backup's host have
 right clocks. With --control all do. It needs libfaketime.
 """
 import datetime
-from common import *
+import os, signal, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, connect_when_listening
+from checks.harness.script import IS_CONTROL, run_script
 
 DOWNTIME_SECONDS, MISTAKE_DELAY_SECONDS = 5, 3
 
 
 def check_promise():
-    with Cluster("--shards", os.environ.get("SHARD_COUNT", 1)) as cluster:
+    with LocalCluster("--shards", os.environ.get("SHARD_COUNT", 1)) as cluster:
         path = cluster.root + "/backup"
         cluster.send_signal(1, signal.SIGKILL)
         Connection(cluster.ports[0]).call_until_success("SET", "balance", "correct")
@@ -30,7 +36,7 @@ def check_promise():
         time.sleep(DOWNTIME_SECONDS + 5)
         backup.terminate()
         backup.wait(30)
-        with Cluster("--servers", 1, port_offset=100) as target:
+        with LocalCluster("--servers", 1, port_offset=100) as target:
             print(target.run_command("restore", "--connect", target.addresses, path, "--time", restore_time.isoformat())[1])
             value = Connection(target.ports[0]).call_until_success("GET", "balance")
         return value != "correct", f"--time {restore_time.isoformat()}, {MISTAKE_DELAY_SECONDS} s before the mistake, restored {value!r}"

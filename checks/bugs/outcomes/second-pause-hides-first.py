@@ -1,16 +1,22 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A TXN.EXEC that waited in a paused server's socket must not apply after its resend's record has expired.
 
 The server is paused for 12 s, and the record TTL is 10 s. After the pause the command waits 2.5 s behind an earlier
 payment of the same customer, and the server is paused again for 0.5 s. --control omits that second pause.
 """
-from common import *
+import signal, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 EARLIER_PAYMENT = ["TXN.EXEC", "earlier", "EX", 86400, "ADDMIN", "customer", -1, 0, "ADD", "merchant", 1]
 PAYMENT = ["TXN.EXEC", "payment", "EX", 10, "ADDMIN", "customer", -100, 0, "ADD", "merchant", 100]
 
 
 def check_promise():
-    with Cluster("--shards", 3) as cluster:
+    with LocalCluster("--shards", 3) as cluster:
         paused, other = Connection(cluster.ports[0]), Connection(cluster.ports[1])
         paused.call_until_success("SET", "customer", 1000)
         cluster.send_signal(0, signal.SIGSTOP)

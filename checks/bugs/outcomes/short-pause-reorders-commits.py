@@ -1,21 +1,19 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A snapshot that sees a commit must see one that was acknowledged 200 ms before that commit began.
 
 In a healthy cluster, server 1 is paused for about 250 ms while it reads another connection's pipeline. That causes no election. During the pause,
 a snapshot begins and "debit" is written through server 2. 200 ms later, "credit" is sent to server 1. This is tried up to 20 times.
 --control delays the pause until server 1 is idle.
 """
-from common import *
+import os, signal, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, encode_command
+from checks.harness.script import IS_CONTROL, run_script
+from checks.harness.slots import compute_slot
 
 PING_COUNT = 6000
-
-
-def compute_slot(key):
-    checksum = 0xFFFFFFFF
-    for byte in key.encode():
-        checksum ^= byte
-        for _ in range(8):
-            checksum = checksum >> 1 ^ 0x82F63B78 * (checksum & 1)
-    return (checksum ^ 0xFFFFFFFF) * 0x9E3779B97F4A7C15 % 2**64 >> 48
 
 
 def find_key(prefix, shards, leader_id):
@@ -24,7 +22,7 @@ def find_key(prefix, shards, leader_id):
 
 
 def check_promise():
-    with Cluster("--shards", 3) as cluster:
+    with LocalCluster("--shards", 3) as cluster:
         shards = cluster.get_status()["shards"][1:]
         pid, paused, other = cluster.servers[0]["pid"], Connection(cluster.ports[0]), Connection(cluster.ports[1])
         busy = Connection(cluster.ports[0])

@@ -1,13 +1,19 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Short pauses of a server must not make it refuse new payments as too old.
 
 The server is paused for 0.45 s, and then runs for 0.8 s, repeatedly. Each payment is new, and has a record TTL of 10 s.
 --control lets the server run for 1.3 s between the pauses.
 """
-from common import *
+import collections, signal, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, RespError, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_promise():
-    with Cluster("--servers", 1) as cluster:
+    with LocalCluster("--servers", 1) as cluster:
         connection = Connection(cluster.ports[0])
         connection.call_until_success("TXN.EXEC", "first", "EX", 10, "ADD", "merchant", 1)
         outcomes, last_error = collections.Counter(), None

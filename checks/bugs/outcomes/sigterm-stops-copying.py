@@ -1,15 +1,21 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """On SIGTERM, backup --continuous saves acknowledged commits for up to 5 s.
 
 The backup is paused during 200 commits of 100 KB. Then a commit on several shards waits for a lock, and the backup continues and gets SIGTERM.
 With --control, SIGTERM is replaced by SIGKILL 4 s later, which shows that those commits can be saved within the 5 s.
 """
-from common import *
+import signal, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 KEYS = [f"payment:{index}" for index in range(200)]
 
 
 def check_promise():
-    with Cluster("--shards", 3) as cluster:
+    with LocalCluster("--shards", 3) as cluster:
         path = cluster.root + "/backup"
         backup = cluster.start_continuous_backup(path)
         backup.send_signal(signal.SIGSTOP)
@@ -28,7 +34,7 @@ def check_promise():
             time.sleep(4)
             backup.kill()
         backup.wait(30)
-        with Cluster("--servers", 1, port_offset=100) as target:
+        with LocalCluster("--servers", 1, port_offset=100) as target:
             target.run_command("restore", "--connect", target.addresses, path)
             key_count = Connection(target.ports[0]).call_until_success("EXISTS", *KEYS)
         return key_count < len(KEYS), f"the backup has {key_count} of {len(KEYS)} commits; its last line: {backup.read_output().splitlines()[-1]}"

@@ -1,3 +1,5 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A commit that starts after a restart is ordered after every commit that was acknowledged before it.
 
 Six servers hold two shards. Those of one shard are killed, the other commits "debit", and its servers are killed too. Two servers of the
@@ -5,7 +7,12 @@ first shard start alone, with wall clocks that are 1 h behind, and get a commit 
 the rest have started, with the same clocks. With --control all clocks are right.
 It needs libfaketime.
 """
-from common import *
+import signal, time
+
+from checks.harness.feed import list_feed_keys, parse_feed
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, RespError, connect_when_listening
+from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
 
 IDLE_SECONDS = 25
 PROBE_COUNT = 5
@@ -14,7 +21,7 @@ TAGS = [f"{{t{index}}}" for index in range(8)]
 
 
 def check_promise():
-    with Cluster("--servers", 6, "--shards", 2, heap_mb=384) as cluster:
+    with LocalCluster("--servers", 6, "--shards", 2, heap_mb=384) as cluster:
         cluster.run_command("feed", "--connect", cluster.addresses, "--retention", "1d")
         groups = [shard["replicas"] for shard in cluster.get_status()["shards"]][-2:]
         assert not set(groups[0]) & set(groups[1]), f"the shards share a server: {groups}"
@@ -23,7 +30,7 @@ def check_promise():
         for tag in TAGS:
             connection.call_until_success("SET", tag + "debit", "unpaid")
         consumer = cluster.start_command("changes", "--connect", cluster.addresses)
-        wait_until(lambda: parse_feed(consumer), 60, "a cursor")
+        wait_or_fail(lambda: parse_feed(consumer), 60, "a cursor")
         consumer.kill()
         cursor = parse_feed(consumer)[0]["cursor"]
 
@@ -64,12 +71,12 @@ def check_promise():
         for index in early_indexes[2:] + late_indexes:
             cluster.start_server_with_clock(index, CLOCK_OFFSET_SECONDS)
         real_seconds, token, shipment = shipment_result or commit_shipment()
-        wait_until(lambda: connection.call("TXN.GET", token, shipment_key) and connection.call("GET", debit_key) == "paid", 90, "the other shard")
+        wait_or_fail(lambda: connection.call("TXN.GET", token, shipment_key) and connection.call("GET", debit_key) == "paid", 90, "the other shard")
         debit = connection.call("TXN.GET", token, debit_key)
 
         consumer = cluster.start_command("changes", "--connect", cluster.addresses, "--from", cursor)
         connection.call_until_success("SET", debit_key + "-end", "")
-        wait_until(lambda: debit_key + "-end" in consumer.read_output(), 60, "the feed")
+        wait_or_fail(lambda: debit_key + "-end" in consumer.read_output(), 60, "the feed")
         timestamps = {line["writes"][0]["key"]: line["timestamp"] for line in parse_feed(consumer) if line["type"] == "commit"}
         if not {debit_key, shipment_key} <= timestamps.keys():
             return True, f"the feed has only {timestamps}"

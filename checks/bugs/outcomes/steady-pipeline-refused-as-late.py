@@ -1,9 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A new TXN.EXEC that is answered well within its window commits, however long its connection has had back pressure.
 
 One connection keeps 4,000 distinct payments outstanding for 11 s, and reads every reply at once. Their record TTL is 10 s,
 so the window is 4.5 s. --control keeps 200 outstanding.
 """
-from common import *
+import collections, os, threading, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, RespError
+from checks.harness.script import IS_CONTROL, run_script
 
 OUTSTANDING_COUNT = 200 if IS_CONTROL else int(os.environ.get("OUTSTANDING_COUNT", 4000))
 RECORD_TTL_SECONDS = int(os.environ.get("RECORD_TTL_SECONDS", 10))
@@ -11,7 +17,7 @@ WINDOW_SECONDS = min(310, RECORD_TTL_SECONDS / 2 - 0.5)
 
 
 def check_promise():
-    with Cluster("--servers", 1, heap_mb=1024) as cluster:
+    with LocalCluster("--servers", 1, heap_mb=1024) as cluster:
         connection = Connection(cluster.ports[0])
         connection.call_until_success("SET", "ready", 1)
         permits, send_times = threading.Semaphore(OUTSTANDING_COUNT // 50), collections.deque()

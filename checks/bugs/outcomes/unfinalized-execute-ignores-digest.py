@@ -1,12 +1,17 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Before `upgrade finalize`, an execute that reuses a key with another request digest does not succeed.
 
 OLD_LAUNCHER (release 1.0.0) creates the cluster, which restarts with LAUNCHER. --control finalizes first.
 """
-from common import *
+import os, sys
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_promise():
-    with Cluster("--servers", 1, launcher=os.environ["OLD_LAUNCHER"]) as cluster:
+    with LocalCluster("--servers", 1, launcher=os.environ["OLD_LAUNCHER"]) as cluster:
         cluster.run_command("cluster", "stop", "--dir", cluster.directory)
         cluster.launcher = sys.argv[1]
         cluster.start_servers()

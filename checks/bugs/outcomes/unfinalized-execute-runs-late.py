@@ -1,12 +1,18 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Before `upgrade finalize`, one execute applies at most once, also if a copy waits in a paused server's socket.
 
 OLD_LAUNCHER (release 1.0.0) creates the cluster, which restarts with LAUNCHER. --control finalizes first.
 """
-from common import *
+import os, sys
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.outcome_scenarios import check_execute_during_pause
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_promise():
-    with Cluster("--shards", 6, "--zone-rtt-ms", 20, launcher=os.environ["OLD_LAUNCHER"]) as cluster:
+    with LocalCluster("--shards", 6, "--zone-rtt-ms", 20, launcher=os.environ["OLD_LAUNCHER"]) as cluster:
         cluster.run_command("cluster", "stop", "--dir", cluster.directory)
         cluster.launcher = sys.argv[1]
         cluster.start_servers()

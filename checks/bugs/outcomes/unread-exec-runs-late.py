@@ -1,14 +1,20 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A TXN.EXEC that back pressure keeps in a server's socket does not apply after its resend's record has expired.
 
 The first copy follows a pipeline whose replies the client does not read for 6 s. The record TTL is 5 s, or with --control one day.
 """
-from common import *
+import threading, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 READ_COUNT, ECHO_COUNT = 16, 9
 
 
 def check_promise():
-    with Cluster("--servers", 1, heap_mb=1024) as cluster:
+    with LocalCluster("--servers", 1, heap_mb=1024) as cluster:
         blocked, other = Connection(cluster.ports[0]), Connection(cluster.ports[0])
         other.call_until_success("SET", "large", "x" * 1_000_000)
         payment = ["TXN.EXEC", "payment", "EX", 86400 if IS_CONTROL else 5, "ADD", "merchant", 10]

@@ -1,13 +1,19 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """`accept-loss` must not create a second group while an intact quorum of the shard is only stopped.
 
 Server 3 misses the moves to servers 4 and 5, which then stop. The drained server 1 and the voter 2 lose their disks.
 --control starts servers 4 and 5 before `accept-loss`.
 """
-from common import *
+import time
+
+from checks.harness.process_cluster import KEYS, ProcessCluster, wait_for_reply, write_keys
+from checks.harness.recovery_scenarios import wait_for_listing
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
 
 
 def run_scenario():
-    with Cluster("abc", 1, "--no-balancing") as cluster:
+    with ProcessCluster("abc", 1, "--no-balancing") as cluster:
         cluster.join_server("c")
         cluster.join_server("a")
         write_keys(cluster[2], "before-loss")
@@ -40,4 +46,4 @@ def run_scenario():
         return "before-loss" in values.values(), f"GET by server after the acknowledged 'after-loss': {values}"
 
 
-run_case(run_scenario)
+run_script(run_scenario)

@@ -1,12 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A dead server must be rebuilt although the link between a shard's leader and the zone's only other server is broken.
 
 --control leaves the link intact.
 """
-from common import *
+from checks.harness.process_cluster import ProcessCluster, write_keys
+from checks.harness.script import IS_CONTROL, require_setup, run_script, wait_until
 
 
 def run_scenario():
-    with Cluster("abc", 3, "--no-balancing", "--rebuild-delay-ms", "5000") as cluster:
+    with ProcessCluster("abc", 3, "--no-balancing", "--rebuild-delay-ms", "5000") as cluster:
         cluster.join_server("c")
         write_keys(cluster[1], "committed")
         shards = cluster.get_status()["shards"]
@@ -22,4 +25,4 @@ def run_scenario():
         return True, f"not rebuilt after 130 s without the link {leader_id}-4: {cluster.list_unhealthy_shards()}"
 
 
-run_case(run_scenario)
+run_script(run_scenario)

@@ -1,12 +1,18 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """After `accept-loss`, a child must resume if its only copy is on a former member and its parent has missed the split.
 
 --control also erases that copy, so that the parent splits again.
 """
-from common import *
+import signal, time
+
+from checks.harness.process_cluster import ProcessCluster, has_keys, write_keys
+from checks.harness.recovery_scenarios import wait_for_listing
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script
 
 
 def run_scenario():
-    with Cluster("abc", 1, "--no-balancing") as cluster:
+    with ProcessCluster("abc", 1, "--no-balancing") as cluster:
         cluster.join_server("c")
         cluster.join_server("c")
         cluster.join_server("a")  # Server 6 has no replica, and keeps the current map.
@@ -42,4 +48,4 @@ def run_scenario():
         return True, f"45 s after accept-loss, it prints {listing!r}; unhealthy shards: {cluster.list_unhealthy_shards()}"
 
 
-run_case(run_scenario)
+run_script(run_scenario)

@@ -1,12 +1,18 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """After a power loss, a shard must resume with its three voters, even if a learner is not back.
 
 The power fails while the leader hands over after a SIGTERM. --control leaves the SIGTERM out.
 """
-from common import *
+import time
+
+from checks.harness.process_cluster import KEYS, ProcessCluster, has_keys, write_keys
+from checks.harness.recovery_scenarios import count_moves, write_padding
+from checks.harness.script import IS_CONTROL, require_setup, run_script, wait_until
 
 
 def run_scenario():
-    with Cluster("abc", 1, "--no-balancing", "--zone-rtt-ms", "300") as cluster:
+    with ProcessCluster("abc", 1, "--no-balancing", "--zone-rtt-ms", "300") as cluster:
         write_keys(cluster[1], "committed")
         write_padding(cluster[1], KEYS[0])
         cluster.join_server("c")
@@ -32,4 +38,4 @@ def run_scenario():
         return True, f"shard 1 is unavailable 40 s after its three voters started: {shard['causes']}"
 
 
-run_case(run_scenario)
+run_script(run_scenario)

@@ -1,12 +1,18 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A first server that has run alone on an old image of its machine must not make the other servers delete their data.
 
 --control starts the others before it serves.
 """
-from common import *
+import shutil
+
+from checks.harness.process_cluster import KEYS, ProcessCluster, has_keys, wait_for_reply
+from checks.harness.recovery_scenarios import restore_volume_from_before_growth
+from checks.harness.script import IS_CONTROL, require_setup, run_script, wait_until
 
 
 def run_scenario():
-    with Cluster("a", 1, "--no-balancing") as cluster:
+    with ProcessCluster("a", 1, "--no-balancing") as cluster:
         first = cluster[1]
         restore_volume_from_before_growth(cluster)
         shutil.rmtree(first.state_directory, ignore_errors=True)
@@ -27,4 +33,4 @@ def run_scenario():
             f"all servers have the current keys: {has_current_keys}; server 1 has quarantined its state: {is_quarantined}")
 
 
-run_case(run_scenario)
+run_script(run_scenario)

@@ -1,3 +1,5 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Voters of a lost log must not replace the log that `accept-loss` resumed, also while a member replaces its disk.
 
 Servers 4 and 5 replace 1 and 2 while 3 is down. Servers 1 and 2 lose their disks, and `accept-loss` resumes from server 3.
@@ -6,7 +8,11 @@ Later server 3 loses its disk. Servers 4 and 5 return after a reboot, while it r
 """
 import re
 
-from common import *
+import time
+
+from checks.harness.process_cluster import KEYS, ProcessCluster, wait_for_reply, write_keys
+from checks.harness.recovery_scenarios import count_log_lines, write_padding
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
 
 
 def accept_losses(cluster):
@@ -18,7 +24,7 @@ def accept_losses(cluster):
 
 
 def run_scenario():
-    with Cluster("abc", 1, "--no-balancing") as cluster:
+    with ProcessCluster("abc", 1, "--no-balancing") as cluster:
         write_keys(cluster[1], "first")
         time.sleep(2)
         cluster[3].stop()
@@ -62,4 +68,4 @@ def run_scenario():
             f"expected 'current' from every server, got {results}; leaders with the lost log: {lost_leaderships}")
 
 
-run_case(run_scenario)
+run_script(run_scenario)

@@ -1,9 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """`accept-loss` must not accept a larger loss than it has listed.
 
 Servers 3 and 1 miss their drains, and all voters lose their disks. Server 1 has the newer copy, and loses it after the listing.
 --control keeps that copy.
 """
-from common import *
+import time
+
+from checks.harness.process_cluster import KEYS, ProcessCluster, wait_for_reply, write_keys
+from checks.harness.recovery_scenarios import wait_for_listing
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
 
 
 def get_arguments(listing):
@@ -12,7 +18,7 @@ def get_arguments(listing):
 
 
 def run_scenario():
-    with Cluster("abc", 1, "--no-balancing") as cluster:
+    with ProcessCluster("abc", 1, "--no-balancing") as cluster:
         cluster.join_server("c")
         cluster.join_server("a")
         for number, value in ((3, "older"), (1, "newer")):
@@ -43,4 +49,4 @@ def run_scenario():
         return reply != ("newer" if IS_CONTROL else "older"), f"GET returned {reply!r} after the acceptance of the listed loss"
 
 
-run_case(run_scenario)
+run_script(run_scenario)

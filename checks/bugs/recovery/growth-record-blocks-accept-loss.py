@@ -1,3 +1,5 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """`accept-loss` must resume a cluster whose only surviving copy is an image from before its growth.
 
 One server grows to three. All three disks are lost, and server 1 gets its earlier image back. Servers 2 and 3 start with empty
@@ -5,7 +7,10 @@ disks. The script deletes the growth record only if the messages lead to it. --c
 """
 import re
 
-from common import *
+import os, shutil, signal, time
+
+from checks.harness.process_cluster import ProcessCluster, has_keys, write_keys
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
 
 
 def accept_losses(cluster):
@@ -25,7 +30,7 @@ def find_growth_record(cluster):
 
 
 def run_scenario():
-    with Cluster("a", 1) as cluster:
+    with ProcessCluster("a", 1) as cluster:
         first, image = cluster[1], cluster.root / "image"
         write_keys(first, "old")
         first.stop(signal.SIGTERM)
@@ -57,4 +62,4 @@ def run_scenario():
         return not is_resumed, f"/ready: {[server.fetch_page('/ready') for server in cluster.servers.values()]}"
 
 
-run_case(run_scenario)
+run_script(run_scenario)

@@ -1,15 +1,22 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """`accept-loss` of a counter's home shard must keep the credits that committed on a healthy shard alone.
 
 All payments are acknowledged while all servers run. Then one home replica stops, clients read the counter and set it to 0, and the other
 two home disks are lost. --control omits the reads, which make the store merge the stripes, and the write, which empties them.
 """
-from common import *
+import collections, signal, time
+
+from checks.harness.process_cluster import ProcessCluster, wait_for_reply
+from checks.harness.recovery_scenarios import wait_for_listing
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
+from checks.harness.slots import find_key
 
 OPENING_BALANCE = 1_000_000
 
 
 def run_scenario():
-    with Cluster("abcabc", 2, "--no-balancing", "--rebuild-delay-ms", "600000") as cluster:
+    with ProcessCluster("abcabc", 2, "--no-balancing", "--rebuild-delay-ms", "600000") as cluster:
         _, home, healthy = cluster.get_status()["shards"]
         require_setup(not set(home["replicas"]) & set(healthy["replicas"]), "the two shards share a server")
         merchant, customer = find_key("merchant", 0, 32768), find_key("customer", 32768, 65536)
@@ -34,7 +41,7 @@ def run_scenario():
             return int(reply[1])
 
         def count_restripes():
-            return get_metric(cluster[home["leader_id"]], "counters_restripes_total")
+            return (cluster[home['leader_id']].read_metric("counters_restripes_total") or 0)
 
         require_setup(wait_until(lambda: send_payments(1) and count_restripes(), 30, 0), "the counter was not striped")
         log_event(f"payments to the striped counter: {send_payments(4)}")
@@ -64,4 +71,4 @@ def run_scenario():
             f"{later_replies.get('OK', 0)} later payments added {increase}")
 
 
-run_case(run_scenario)
+run_script(run_scenario)

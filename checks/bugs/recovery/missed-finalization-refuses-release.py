@@ -1,12 +1,16 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A server that stopped before it learned of a finalization must start with a release that needs the new cluster version.
 
 Version 0 in its membership files emulates a version that this release no longer supports. --control leaves the files unchanged.
 """
-from common import *
+from checks.harness.process_cluster import ProcessCluster, has_keys, write_keys
+from checks.harness.script import IS_CONTROL, run_script, wait_until
+from checks.harness.slots import compute_crc32c
 
 
 def run_scenario():
-    with Cluster("abc", 1) as cluster:
+    with ProcessCluster("abc", 1) as cluster:
         server = cluster[2]
         write_keys(server, "committed")
         server.stop()
@@ -20,4 +24,4 @@ def run_scenario():
         return not is_serving, f"server 2 serves: {is_serving}; its log ends with {server.log_file.read_text()[-150:]!r}"
 
 
-run_case(run_scenario)
+run_script(run_scenario)

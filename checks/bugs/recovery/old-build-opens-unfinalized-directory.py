@@ -1,12 +1,17 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Before `upgrade finalize`, release 1.0.0 must open this release's directory, and earlier builds must refuse it.
 
 OLD_LAUNCHER is the launcher of release 1.0.0, and OLDER_LAUNCHER that of f4813b2. --control finalizes the upgrade.
 """
-from common import *
+import os, signal, subprocess
+
+from checks.harness.process_cluster import ProcessCluster, has_keys, write_keys
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
 
 
 def run_scenario():
-    cluster = Cluster("a", 1)
+    cluster = ProcessCluster("a", 1)
     new_launcher, cluster.launcher = cluster.launcher, os.environ["OLD_LAUNCHER"]
     with cluster:
         server = cluster[1]
@@ -29,4 +34,4 @@ def run_scenario():
         return not is_readable, f"f4813b2 refused the directory; its keys are readable afterwards: {is_readable}"
 
 
-run_case(run_scenario)
+run_script(run_scenario)

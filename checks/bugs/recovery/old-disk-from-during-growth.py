@@ -1,13 +1,19 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A sole voter's old disk must not serve, although another server of the cluster runs and answers it (R1, B1, T2).
 
 The first server's image is from just after the join of server 2, when it was still the only voter. Servers 3 and 4 then become voters.
 The first server reboots on that image while 3 and 4 are down and 2 runs. --control reboots it on its current disk.
 """
-from common import *
+import shutil, signal, time
+
+from checks.harness.process_cluster import KEYS, ProcessCluster, try_command, wait_for_reply, write_keys
+from checks.harness.recovery_scenarios import count_log_lines
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
 
 
 def run_scenario():
-    with Cluster("a", 1, "--no-balancing") as cluster:
+    with ProcessCluster("a", 1, "--no-balancing") as cluster:
         first, image = cluster[1], cluster.root / "image"
         write_keys(first, "old")
         second = cluster.create_server("b")
@@ -59,4 +65,4 @@ def run_scenario():
             f"{stale_read_count} stale reads, {len(acknowledged_keys)} acknowledged keys; value and missing keys by server: {results}")
 
 
-run_case(run_scenario)
+run_script(run_scenario)

@@ -1,12 +1,17 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """An old disk of the first server must not revive its one-voter membership if that server is the cluster's only seed.
 
 --control lists all three servers in --seeds.
 """
-from common import *
+import shutil, signal, time
+
+from checks.harness.process_cluster import KEYS, ProcessCluster, try_command, wait_for_reply, write_keys
+from checks.harness.script import IS_CONTROL, require_setup, run_script, wait_until
 
 
 def run_scenario():
-    with Cluster("a", 1, "--no-balancing") as cluster:
+    with ProcessCluster("a", 1, "--no-balancing") as cluster:
         write_keys(cluster[1], "old")
         cluster[1].stop(signal.SIGTERM)
         shutil.copytree(cluster[1].data_directory, cluster.root / "copy")
@@ -35,4 +40,4 @@ def run_scenario():
             f"server 1 alone read {early_value!r}; SET new-key acknowledged: {is_acknowledged}; final values: {values}")
 
 
-run_case(run_scenario)
+run_script(run_scenario)

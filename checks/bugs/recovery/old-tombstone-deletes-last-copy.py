@@ -1,12 +1,18 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """During an upgrade, the tombstone of a server of release 1.0.0 must not delete a last copy on an upgraded server.
 
 OLD_LAUNCHER is the launcher of release 1.0.0. --control upgrades the server with the tombstone too.
 """
-from common import *
+import os, signal, time
+
+from checks.harness.process_cluster import KEYS, ProcessCluster, wait_for_reply, write_keys
+from checks.harness.recovery_scenarios import wait_for_listing
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script
 
 
 def run_scenario():
-    cluster = Cluster("abc", 1, "--no-balancing")
+    cluster = ProcessCluster("abc", 1, "--no-balancing")
     new_launcher, cluster.launcher = cluster.launcher, os.environ["OLD_LAUNCHER"]
     with cluster:
         cluster.launcher = new_launcher
@@ -32,4 +38,4 @@ def run_scenario():
         return reply != "committed", f"GET returned {reply!r}; server 3 had 'committed' on an intact disk"
 
 
-run_case(run_scenario)
+run_script(run_scenario)

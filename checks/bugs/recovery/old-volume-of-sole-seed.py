@@ -1,12 +1,16 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """An old image of the first server's volume must not revive its one-voter membership if that server is the only seed.
 
 --control leaves the other servers running.
 """
-from common import *
+from checks.harness.process_cluster import KEYS, ProcessCluster, wait_for_reply
+from checks.harness.recovery_scenarios import restore_volume_from_before_growth
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def run_scenario():
-    with Cluster("a", 1, "--no-balancing") as cluster:
+    with ProcessCluster("a", 1, "--no-balancing") as cluster:
         restore_volume_from_before_growth(cluster)
         for number in () if IS_CONTROL else (2, 3):
             cluster[number].stop()
@@ -14,4 +18,4 @@ def run_scenario():
         return value == "old", f"server 1 read {value!r}"
 
 
-run_case(run_scenario)
+run_script(run_scenario)

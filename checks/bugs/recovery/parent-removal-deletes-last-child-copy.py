@@ -1,13 +1,21 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """The keys that `status` reports in a parent that missed a split must not be deleted while they are the child's last copy.
 
 Server 3 misses a split and its own drain. The child loses all disks, and the parent two. The operator resumes the parent.
 --control stops server 3 after the split instead of before it.
 """
-from common import *
+import collections, signal, time
+
+from checks.harness.process_cluster import KEYS, ProcessCluster, try_command, write_keys
+from checks.harness.recovery_scenarios import wait_for_listing
+from checks.harness.resp import RespError
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
+from checks.harness.slots import compute_slot
 
 
 def run_scenario():
-    with Cluster("abc", 1, "--no-balancing") as cluster:
+    with ProcessCluster("abc", 1, "--no-balancing") as cluster:
         cluster.join_server("c")
         cluster.join_server("c")
         write_keys(cluster[2], "committed")
@@ -45,4 +53,4 @@ def run_scenario():
             f"the {len(child_keys)} keys of shard {child_id} that server 3 had on an intact disk read as {result}")
 
 
-run_case(run_scenario)
+run_script(run_scenario)

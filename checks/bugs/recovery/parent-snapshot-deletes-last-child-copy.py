@@ -1,13 +1,20 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """With two of its three disks lost, a shard must resume from the keys on its third voter's intact disk.
 
 Server 3 misses a split. The child loses two disks, and the parent only one. Server 3 then gets a snapshot of the parent.
 --control stops server 3 after the split instead of before it.
 """
-from common import *
+import collections, signal, time
+
+from checks.harness.process_cluster import KEYS, ProcessCluster, try_command, write_keys
+from checks.harness.resp import RespError
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script
+from checks.harness.slots import compute_slot
 
 
 def run_scenario():
-    with Cluster("abc", 1, "--no-balancing") as cluster:
+    with ProcessCluster("abc", 1, "--no-balancing") as cluster:
         cluster.join_server("a")
         cluster.join_server("a")
         write_keys(cluster[2], "committed")
@@ -41,4 +48,4 @@ def run_scenario():
             f"the {len(child_keys)} keys of shard {child_id} that its voter 3 had on an intact disk read as {result}")
 
 
-run_case(run_scenario)
+run_script(run_scenario)

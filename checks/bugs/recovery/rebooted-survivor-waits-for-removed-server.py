@@ -1,12 +1,18 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """`accept-loss` must resume a shard whose surviving voter was powered off while another server was removed.
 
 --control restarts only the survivor's process, so that it keeps its sync counter.
 """
-from common import *
+import time
+
+from checks.harness.process_cluster import ProcessCluster, has_keys, write_keys
+from checks.harness.recovery_scenarios import wait_for_listing
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
 
 
 def run_scenario():
-    with Cluster("abc", 1, "--no-balancing") as cluster:
+    with ProcessCluster("abc", 1, "--no-balancing") as cluster:
         cluster.join_server("a")
         cluster.join_server("b")  # Server 5 has no replica, and keeps the current map.
         write_keys(cluster[3], "committed")
@@ -35,4 +41,4 @@ def run_scenario():
         return True, f"35 s after accept-loss, it prints {listing!r}; unhealthy shards: {unhealthy_shards}"
 
 
-run_case(run_scenario)
+run_script(run_scenario)

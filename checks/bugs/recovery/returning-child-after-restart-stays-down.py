@@ -1,9 +1,16 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Slots that serve after `accept-loss` and a rolling restart must stay available when a stopped server returns.
 
 Server 3 misses a split and the move to server 4. Servers 1 and 2 lose their disks, and the loss is accepted while 4 is down.
 --control omits the rolling restart.
 """
-from common import *
+import collections, signal, time
+
+from checks.harness.process_cluster import KEYS, ProcessCluster, has_keys, try_command, write_keys
+from checks.harness.recovery_scenarios import wait_for_listing
+from checks.harness.resp import RespError
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
 
 
 def accept_listed_losses(cluster):
@@ -13,7 +20,7 @@ def accept_listed_losses(cluster):
 
 
 def run_scenario():
-    with Cluster("abc", 1, "--no-balancing") as cluster:
+    with ProcessCluster("abc", 1, "--no-balancing") as cluster:
         cluster.join_server("c")
         write_keys(cluster[2], "before-loss")
         time.sleep(2)
@@ -48,4 +55,4 @@ def run_scenario():
         return values != ["after-loss"] * len(KEYS), f"the keys of the MSET read as {result}"
 
 
-run_case(run_scenario)
+run_script(run_scenario)

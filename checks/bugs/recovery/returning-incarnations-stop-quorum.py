@@ -1,13 +1,20 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """No running server may exit when a server that was down during `accept-loss` returns with its intact disk.
 
 Server 3 misses the move to server 4 and a reboot of servers 1 and 2. These lose their disks, and the loss is accepted while 4
 is down. --control omits the reboots.
 """
-from common import *
+import collections, signal, time
+
+from checks.harness.process_cluster import KEYS, ProcessCluster, has_keys, wait_for_reply, write_keys
+from checks.harness.recovery_scenarios import wait_for_listing
+from checks.harness.resp import RespError
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
 
 
 def run_scenario():
-    with Cluster("abc", 1, "--no-balancing") as cluster:
+    with ProcessCluster("abc", 1, "--no-balancing") as cluster:
         cluster.join_server("c")
         write_keys(cluster[2], "before-loss")
         time.sleep(2)
@@ -40,4 +47,4 @@ def run_scenario():
         return bool(errors) or values != ["after-loss"] * len(KEYS), f"exited servers: {errors}; the keys read as {result}"
 
 
-run_case(run_scenario)
+run_script(run_scenario)

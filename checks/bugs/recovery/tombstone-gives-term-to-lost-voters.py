@@ -1,3 +1,5 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Voters of a lost log must not replace the log that `accept-loss` resumed.
 
 Servers 4 and 5 replace 1 and 2 while 3 is down. Servers 1 and 2 lose their disks, and `accept-loss` resumes from server 3.
@@ -6,7 +8,10 @@ They are cut off from the new voters for their first 7 s. --control leaves out t
 """
 import re
 
-from common import *
+import collections, threading, time
+
+from checks.harness.process_cluster import KEYS, ProcessCluster, try_command, wait_for_reply, write_keys
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
 
 
 def accept_losses(cluster):
@@ -18,7 +23,7 @@ def accept_losses(cluster):
 
 
 def run_scenario():
-    with Cluster("abc", 1, "--no-balancing") as cluster:
+    with ProcessCluster("abc", 1, "--no-balancing") as cluster:
         write_keys(cluster[1], "first")
         time.sleep(2)
         cluster[3].stop()
@@ -82,4 +87,4 @@ def run_scenario():
             f"leaders with the lost log: {lost_leaderships}")
 
 
-run_case(run_scenario)
+run_script(run_scenario)

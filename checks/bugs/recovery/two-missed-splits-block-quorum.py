@@ -1,12 +1,19 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A restarted process must restore a shard's quorum, also if it missed two splits and a part of its drain or rebuild.
 
 --control splits shard 1 twice, so that shard 3 is its child and not its grandchild.
 """
-from common import *
+import time
+
+from checks.harness.process_cluster import ProcessCluster, has_keys, write_keys
+from checks.harness.recovery_scenarios import count_moves, write_padding
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
+from checks.harness.slots import find_key
 
 
 def run_scenario():
-    with Cluster("abc", 1, "--no-balancing") as cluster:
+    with ProcessCluster("abc", 1, "--no-balancing") as cluster:
         cluster.join_server("c")
         key = find_key("key:", 32768, 49152) if IS_CONTROL else find_key("key:", 49152, 65536)
         write_keys(cluster[1], "committed")
@@ -28,4 +35,4 @@ def run_scenario():
         return True, "a shard is unavailable for 30 s although two of its three voters run on intact disks"
 
 
-run_case(run_scenario)
+run_script(run_scenario)

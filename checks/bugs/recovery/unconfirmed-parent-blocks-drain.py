@@ -1,12 +1,17 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """During an upgrade, a drain must finish although an upgraded server once had a replica of a shard's parent.
 
 OLD_LAUNCHER is the launcher of release 1.0.0. --control restarts server 3 without upgrading it.
 """
-from common import *
+import os, signal
+
+from checks.harness.process_cluster import ProcessCluster, write_keys
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script
 
 
 def run_scenario():
-    cluster = Cluster("abc", 1, "--no-balancing")
+    cluster = ProcessCluster("abc", 1, "--no-balancing")
     new_launcher, old_launcher = cluster.launcher, os.environ["OLD_LAUNCHER"]
     cluster.launcher = old_launcher
     with cluster:
@@ -32,4 +37,4 @@ def run_scenario():
         return exit_code != 0, f"the drain of server {drained_id} exited with {exit_code}: {output.splitlines()[-2:]}"
 
 
-run_case(run_scenario)
+run_script(run_scenario)

@@ -1,12 +1,18 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Before `upgrade finalize`, `accept-loss` must resume a survivor that missed the replacement of both other voters.
 
 OLD_LAUNCHER is the launcher of release 1.0.0. --control finalizes the upgrade before the loss.
 """
-from common import *
+import os, signal, subprocess, time
+
+from checks.harness.process_cluster import ProcessCluster, has_keys, write_keys
+from checks.harness.recovery_scenarios import wait_for_listing
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script
 
 
 def run_scenario():
-    cluster = Cluster("abc", 1, "--no-balancing")
+    cluster = ProcessCluster("abc", 1, "--no-balancing")
     new_launcher, cluster.launcher = cluster.launcher, os.environ["OLD_LAUNCHER"]
     with cluster:
         cluster.launcher = new_launcher
@@ -42,4 +48,4 @@ def run_scenario():
         return True, f"40 s after accept-loss, it prints {listing!r}; unhealthy shards: {cluster.list_unhealthy_shards()}"
 
 
-run_case(run_scenario)
+run_script(run_scenario)

@@ -1,15 +1,22 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """`accept-loss` of a counter's home shard must keep the payments that committed on healthy shards alone.
 
 OLD_LAUNCHER founds the cluster, and every server is upgraded. --control also runs `upgrade finalize`.
 """
-from common import *
+import collections, os, subprocess, sys, time
+
+from checks.harness.process_cluster import ProcessCluster, wait_for_reply
+from checks.harness.recovery_scenarios import wait_for_listing
+from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script
+from checks.harness.slots import find_key
 
 OPENING_BALANCE = 1_000_000
 
 
 def run_scenario():
     new_launcher, sys.argv[1] = sys.argv[1], os.environ["OLD_LAUNCHER"]
-    with Cluster("abcabc", 2, "--no-balancing", "--rebuild-delay-ms", "600000") as cluster:
+    with ProcessCluster("abcabc", 2, "--no-balancing", "--rebuild-delay-ms", "600000") as cluster:
         cluster.launcher = new_launcher
         for server in cluster.servers.values():
             server.stop()
@@ -47,7 +54,7 @@ def run_scenario():
         time.sleep(1)
         cluster[survivor_id].stop()
         log_event(f"payments until the counter is striped: {send_payments(12)}")
-        require_setup(get_metric(cluster[home["leader_id"]], "counters_restripes_total"), "the counter was not striped")
+        require_setup((cluster[home['leader_id']].read_metric("counters_restripes_total") or 0), "the counter was not striped")
         cluster[survivor_id].stop()
         lost_ids = [number for number in home["replicas"] if number != survivor_id]
         send_payments(0.5)
@@ -70,4 +77,4 @@ def run_scenario():
                                     f"acknowledged after the lost disks had stopped")
 
 
-run_case(run_scenario)
+run_script(run_scenario)

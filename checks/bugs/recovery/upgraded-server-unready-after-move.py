@@ -1,12 +1,17 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """An active, upgraded server must be ready after its replicas have moved to servers of release 1.0.0.
 
 OLD_LAUNCHER is the launcher of release 1.0.0. --control restarts server 3 without upgrading it.
 """
-from common import *
+import os, signal, time
+
+from checks.harness.process_cluster import ProcessCluster, write_keys
+from checks.harness.script import IS_CONTROL, run_script, wait_until
 
 
 def run_scenario():
-    cluster = Cluster("abc", 1, "--no-balancing")
+    cluster = ProcessCluster("abc", 1, "--no-balancing")
     new_launcher, cluster.launcher = cluster.launcher, os.environ["OLD_LAUNCHER"]
     with cluster:
         cluster.join_server("c")
@@ -23,4 +28,4 @@ def run_scenario():
                               f"and has {cluster.get_status()['servers'][2]['replica_count']} replicas")
 
 
-run_case(run_scenario)
+run_script(run_scenario)

@@ -1,13 +1,19 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A retryable error of TXN.BEGIN must end with the token, which RETRY needs.
 
 A TXN.BEGIN holds its lock while its reply waits behind snapshot reads, and another transaction waits for that lock.
 The server aborts it. With --control the TXN.BEGIN fails with LOCK_TIMEOUT instead.
 """
-from common import *
+import re, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, RespError
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check():
-    with Cluster("--shards", 6, heap_mb=512) as cluster:
+    with LocalCluster("--shards", 6, heap_mb=512) as cluster:
         holder, payer, shared, waiter = (Connection(cluster.ports[0]) for _ in range(4))
         customers = [f"customer:{index}" for index in range(6)]
         assert shared.call("MSET", *(word for key in ("merchant", *customers) for word in (key, 5))) == "OK"

@@ -1,16 +1,20 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A command in a MULTI block must see every earlier write of the block.
 
 Two ADDs whose deltas have no int64 sum precede a GET or an INCR of their key. Every partial result is a valid int64.
 With --control the second delta is 0, so the deltas have an int64 sum.
 """
-from common import *
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, RespError
+from checks.harness.script import IS_CONTROL, run_script
 
 MAX = 2**63 - 1
 DELTA = 0 if IS_CONTROL else 500
 
 
 def check():
-    with Cluster("--servers", 1, heap_mb=512) as cluster:
+    with LocalCluster("--servers", 1, heap_mb=512) as cluster:
         connection = Connection(cluster.ports[0])
         assert connection.call("MSET", "a", -MAX, "b", -MAX) == "OK"
 

@@ -1,13 +1,20 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A resent TXN.COMMIT must not get an error that means "not committed" if the first one committed.
 
 `writer` commits, is demoted to read-only, which closes its connection, and resends the commit on a new connection, as a stock
 client does after a lost reply. With --control the role stays.
 """
-from common import *
+import time
+from pathlib import Path
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check():
-    with Cluster("--servers", 1, heap_mb=512, uses_tls=True) as cluster:
+    with LocalCluster("--servers", 1, heap_mb=512, uses_tls=True) as cluster:
         def connect_writer():
             return Connection(cluster.ports[0], 20, cluster.create_tls_context("writer"))
 

@@ -1,9 +1,14 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A TXN.EXEC that reaches a server that restarts on one CPU gets its reply long after its TIMEOUT plus 250 ms.
 
 --control: the commands are sent once the restarted server has committed one.
 """
 import os, signal, threading, time
-from common import IS_CONTROL, Cluster, Connection, run_script
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 SHARD_COUNT = 192
 TIMEOUT_MS = 50
@@ -27,7 +32,7 @@ def start_on_one_cpu(cluster):
 
 
 def check_deadline():
-    with Cluster("--shards", SHARD_COUNT, heap_mb=512) as cluster:
+    with LocalCluster("--shards", SHARD_COUNT, heap_mb=512) as cluster:
         loader = Connection(cluster.ports[1])
         for batch in range(100):
             loader.call("MSET", *(word for index in range(2000) for word in (f"account:{batch}:{index}", 100)))

@@ -1,15 +1,21 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A wait cycle through snapshot reads on a shared connection must end within 2 s, wherever the holder's token began.
 
 A holder locks `merchant`. A TXN.EXEC prepares its customer keys and waits for `merchant`. On the holder's connection to
 another server, a pipeline of reads of the customer keys precedes its commit. With --control it uses the token's own server.
 """
-from common import *
+import threading, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, encode_command, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 READ_COUNT = 40_000
 
 
 def check():
-    with Cluster("--shards", 6) as cluster:
+    with LocalCluster("--shards", 6, heap_mb=768) as cluster:
         first, other = Connection(cluster.ports[0]), Connection(cluster.ports[1])
         shared = Connection(cluster.ports[0 if IS_CONTROL else 2])
         customers = [f"customer:{index}" for index in range(4)]

@@ -1,5 +1,11 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A plain command that only waited for locks on a healthy cluster must not get UNAVAILABLE."""
-from common import *
+import time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 ROUND_COUNT = 3
 FIRST_HOLD_SECONDS = 0.6
@@ -24,7 +30,7 @@ def run_round(cluster, round_index):
 
 
 def check():
-    with Cluster() as cluster:
+    with LocalCluster(heap_mb=768) as cluster:
         outcomes = [run_round(cluster, index) for index in range(ROUND_COUNT)]
         return "UNAVAILABLE" in outcomes, f"EXEC got {outcomes} without a fault, expected LOCK_TIMEOUT"
 

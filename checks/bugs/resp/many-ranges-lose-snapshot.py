@@ -1,14 +1,20 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """One transaction's scans share one snapshot, so they must not exhaust a shard's 16 retained snapshots.
 
 A parallel scan has 20 slot ranges for each shard, and another server restarts. --control uses 4 for each.
 """
-from common import *
+import signal, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, RespError
+from checks.harness.script import IS_CONTROL, run_script
 
 KEY_COUNT, SLOT_COUNT, SHARD_COUNT = 3000, 1 << 16, 3
 
 
 def check():
-    with Cluster("--shards", SHARD_COUNT, heap_mb=512) as cluster:
+    with LocalCluster("--shards", SHARD_COUNT, heap_mb=512) as cluster:
         time.sleep(4)
         connection = Connection(cluster.ports[0])
         for start in range(0, KEY_COUNT, 100):

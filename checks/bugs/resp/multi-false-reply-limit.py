@@ -1,12 +1,16 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A MULTI block within every documented limit runs."""
-from common import *
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 KEY_COUNT = 200
 VALUE_BYTES = 100_000
 
 
 def check():
-    with Cluster() as cluster:
+    with LocalCluster(heap_mb=768) as cluster:
         connection = Connection(cluster.ports[0])
         keys = [f"document:{index}" for index in range(KEY_COUNT)]
         for key in keys:

@@ -1,16 +1,21 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A payment's lock wait delays a later command that needs only free locks for 10 s, instead of at most 600 ms.
 
 The later command is a refund from the merchant that the waiting payment credits. No fault is needed.
 --control: the refund is from another merchant.
 """
 import time
-from common import IS_CONTROL, Cluster, Connection, get_outcome, run_script
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 MAX_DELAY_SECONDS = 2
 
 
 def check_delay():
-    with Cluster(heap_mb=512) as cluster:
+    with LocalCluster(heap_mb=512) as cluster:
         shared, holder, observer = (Connection(port) for port in cluster.ports)
         assert holder.call("MSET", "customer:1", 100, "merchant:1", 100, "merchant:2", 100) == "OK"
         assert get_outcome(holder.call("TXN.BEGIN", "GETFORUPDATE", "customer:1")) == "OK"

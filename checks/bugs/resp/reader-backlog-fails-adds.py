@@ -1,14 +1,20 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A counter's plain ADD commands must not time out behind readers that each hold its lock for under half of their 1.3 s.
 
 Six settlements repeatedly lock the counter for 450 ms. --control runs one, so there is no backlog.
 """
-from common import *
+import collections, threading, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, RespError, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 HOLD_SECONDS = 0.45
 
 
 def check():
-    with Cluster("--shards", 2) as cluster:
+    with LocalCluster("--shards", 2, heap_mb=768) as cluster:
         stop_event, add_outcomes, read_outcomes, add_seconds = threading.Event(), [], [], []
         assert Connection(cluster.ports[0]).call("SET", "merchant", 0) == "OK"
 

@@ -1,10 +1,16 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Plain ADD commands must not time out behind readers that each hold the counter for 300 ms.
 
 One counter has nine settlements and refunds with a floor. Another has two settlements that first lock an idempotency key.
 --control omits the floor and the idempotency key.
 """
 from concurrent.futures import ThreadPoolExecutor
-from common import *
+import collections, os, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 HOLD_SECONDS, DURATION_SECONDS = 0.3, 20
 COUNTER_KEYS = ("refunded", "idempotent")
@@ -31,7 +37,7 @@ def count_outcomes(port, function, *arguments):
 
 
 def check_credits():
-    with Cluster("--shards", 2, "--zone-rtt-ms", 4) as cluster, ThreadPoolExecutor(18) as pool:
+    with LocalCluster("--shards", 2, "--zone-rtt-ms", 4, heap_mb=768) as cluster, ThreadPoolExecutor(18) as pool:
         credits = {key: [pool.submit(count_outcomes, port, send_add, key, 1) for port in cluster.ports] for key in COUNTER_KEYS}
         refunds = pool.submit(count_outcomes, cluster.ports[0], send_add, "refunded", -1, *(() if IS_CONTROL else ("MIN", 0)))
         settlements = [pool.submit(count_outcomes, cluster.ports[0], run_settlement, key) for key in ["refunded"] * 9 + ["idempotent"] * 2]

@@ -1,3 +1,5 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A TXN.EXEC that waited in a paused server's socket applies twice if that server pauses again for 0.6 s.
 
 A client pipelines 250 payouts from one account to a paused server. The last has EX 16, and the client resends it at once through
@@ -5,7 +7,10 @@ another server. The first server resumes after that record has expired, and paus
 --control: no second pause.
 """
 import signal, time
-from common import IS_CONTROL, Cluster, Connection, run_script
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 EARLIER_PAYOUT_COUNT = 250
 RECORD_TTL_SECONDS = 16
@@ -13,7 +18,7 @@ PAYOUT = ("TXN.EXEC", "payout", "EX", RECORD_TTL_SECONDS, "ADDMIN", "merchant", 
 
 
 def check_payout():
-    with Cluster("--shards", 3, "--zone-rtt-ms", 4, heap_mb=512) as cluster:
+    with LocalCluster("--shards", 3, "--zone-rtt-ms", 4, heap_mb=512) as cluster:
         first, second = Connection(cluster.ports[0]), Connection(cluster.ports[1])
         first.call("SET", "merchant", 1_000_000)
         pipeline = [("TXN.EXEC", f"payout:{index}", "ADDMIN", "merchant", -1, 0, "ADD", f"bank:{index}", 1)

@@ -1,13 +1,19 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A graceful stop must let open transactions finish, also under steady load.
 
 Clients of two servers run 300 ms transactions on their own keys, while the third gets SIGTERM.
 --control starts no transaction during the stop.
 """
-from common import *
+import signal, threading, time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, RespError
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check():
-    with Cluster("--shards", 6) as cluster:
+    with LocalCluster("--shards", 6, heap_mb=768) as cluster:
         stop_event, outcomes = threading.Event(), []
 
         def run_transactions(index):

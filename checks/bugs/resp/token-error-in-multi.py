@@ -1,9 +1,13 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """Any error of a command with a token ends its transaction."""
-from common import *
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check():
-    with Cluster() as cluster:
+    with LocalCluster(heap_mb=768) as cluster:
         connection = Connection(cluster.ports[0])
         token = connection.call("TXN.BEGIN", "GETFORUPDATE", "payer")[0]
         if IS_CONTROL:

@@ -1,16 +1,22 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """One valid MULTI block of 2 MB must not block a server's event loop.
 
 The block has two ADDs whose deltas have no int64 sum, 48,000 further ADDs, and one EXISTS that names their key 48,000 times.
 Another connection measures PING. With --control the second delta is 0.
 """
-from common import *
+import time
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection, get_outcome
+from checks.harness.script import IS_CONTROL, run_script
 
 MAX = 2**63 - 1
 COUNT = 48_000
 
 
 def check():
-    with Cluster("--servers", 1) as cluster:
+    with LocalCluster("--servers", 1, heap_mb=768) as cluster:
         connection, observer = Connection(cluster.ports[0], 120), Connection(cluster.ports[0], 10)
         assert connection.call("SET", "k", -MAX) == "OK"
         connection.call_pipeline([["MULTI"], ["ADD", "k", MAX], ["ADD", "k", 0 if IS_CONTROL else 1]])

@@ -1,3 +1,5 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A payment that a cut-off server leaves unread in its socket applies twice, although both copies arrive within 1 s.
 
 A client pipelines 2,200 other payments and then one with EX 6 to a server that is cut off for a further 8 s.
@@ -5,7 +7,10 @@ It resends the last payment at once through another server.
 --control: only 500 other payments, so that the cut-off server parses the whole pipeline at once.
 """
 import fcntl, struct, termios, time
-from common import IS_CONTROL, Cluster, Connection, run_script
+
+from checks.harness.local_cluster import LocalCluster
+from checks.harness.resp import Connection
+from checks.harness.script import IS_CONTROL, run_script
 
 EARLIER_PAYMENT_COUNT = 500 if IS_CONTROL else 2200
 PAYMENT = ("TXN.EXEC", "payment", "EX", 6, "ADD", "balance", 1)
@@ -20,7 +25,7 @@ def send_until_received(connection, commands):
 
 
 def check_payment():
-    with Cluster("--shards", 3, heap_mb=512) as cluster:
+    with LocalCluster("--shards", 3, heap_mb=512) as cluster:
         first, second = Connection(cluster.ports[0]), Connection(cluster.ports[1])
         pipeline = [("TXN.EXEC", f"payment:{index}", "ADD", f"customer:{index}", -1, "ADD", f"merchant:{index}", 1)
                     for index in range(EARLIER_PAYMENT_COUNT)] + [PAYMENT]

@@ -1,10 +1,16 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A follower that missed a burst of writes catches up at the rate of the later, light writes, if its leader also serves reads.
 
 Server 3 is down during a bulk load of 300 MiB. After its restart, clients write about 600 KiB a second.
 One more client sends EXISTS commands. --control omits that client.
 """
 import threading
-from common import *
+import os, time
+
+from checks.harness.process_cluster import ManualCluster
+from checks.harness.resp import encode_command
+from checks.harness.script import IS_CONTROL, MIB, SetupError, run_script, wait_until
 
 MIN_TIMEOUT_SECONDS = 60
 OUTAGE_FACTOR = 6
@@ -12,16 +18,16 @@ WRITES_PER_SECOND = 75
 
 
 def main():
-    with Cluster(3) as cluster:
-        first, _, follower = cluster.servers
-        for server in cluster.servers:
+    with ManualCluster(3) as cluster:
+        first, _, follower = cluster.list_servers()
+        for server in cluster.list_servers():
             server.options["--no-balancing"] = None
         cluster.initialize("--shards", 1)
         connection = first.connect()
         follower.stop()
         stop_time = time.monotonic()
         for index in range(300):
-            connection.call_until_success("SET", f"document:{index}", os.urandom(MIB))
+            connection.call_until_deadline("SET", f"document:{index}", os.urandom(MIB))
         load_stopped = threading.Event()
 
         def run_load():
@@ -48,10 +54,10 @@ def main():
         restart_time = time.monotonic()
         outage_seconds = restart_time - stop_time
         timeout_seconds = min(180, max(MIN_TIMEOUT_SECONDS, OUTAGE_FACTOR * outage_seconds))
-        has_caught_up = wait_until(lambda: cluster.run_cli("status", "--check-shards")[0] == 0, timeout_seconds, 5)
+        has_caught_up = wait_until(lambda: cluster.run_command("status", "--check-shards")[0] == 0, timeout_seconds, 5)
         summary = f"{time.monotonic() - restart_time:.0f} s after an outage of {outage_seconds:.0f} s"
-        log_sizes_mb = [int(server.read_metric("probekv_log_size_bytes") or 0) // MIB for server in cluster.servers]
-        print(cluster.run_cli("status")[1])
+        log_sizes_mb = [int(server.read_metric("log_size_bytes") or 0) // MIB for server in cluster.list_servers()]
+        print(cluster.run_command("status")[1])
         load_stopped.set()
         time.sleep(0.5)
         if has_caught_up:
@@ -59,4 +65,4 @@ def main():
         return True, f"server 3 has not caught up {summary}; the logs have {log_sizes_mb} MiB"
 
 
-run_main(main)
+run_script(main)

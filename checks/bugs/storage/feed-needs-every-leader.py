@@ -1,10 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A polling consumer gets every commit of a healthy cluster, also if it cannot connect to one of three servers for a while.
 
 A proxy closes the clients' connections to one server for 20 s, and passes those of its peers. The retention is 10 s.
 --control pauses that server instead, so that nobody reaches it.
 """
 import contextlib, threading
-from common import *
+import os, signal, socket, subprocess, time
+
+from checks.harness.process_cluster import ManualCluster
+from checks.harness.script import IS_CONTROL, run_script, wait_until
 
 PROXY_PORT_OFFSET = 5
 KEYS = [f"payment:{index}" for index in range(30)]
@@ -40,23 +45,23 @@ def run_proxy(server):
 
 
 def main():
-    with Cluster(3) as cluster:
-        server, output_path = cluster.servers[2], cluster.root / "changes.out"
+    with ManualCluster(3) as cluster:
+        server, output_path = cluster[3], cluster.root / "changes.out"
         server.address = f"127.0.0.1:{server.port + PROXY_PORT_OFFSET}"
         start_thread(run_proxy, server)
         cluster.initialize("--shards", 6)
-        assert cluster.run_cli("feed", "--retention", "10s")[0] == 0
+        assert cluster.run_command("feed", "--retention", "10s")[0] == 0
         with output_path.open("w") as output:
-            consumer = subprocess.Popen([cluster.launcher, "changes", "--connect", cluster.servers[0].address], stdout=output, stderr=output,
+            consumer = subprocess.Popen([cluster.launcher, "changes", "--connect", cluster[1].address], stdout=output, stderr=output,
                                         env={**os.environ, "PROBEKV_JAVA_OPTS": "-Xmx256m -XX:TieredStopAtLevel=1"})
         try:
             assert wait_until(lambda: "resolved" in output_path.read_text(), 30)
             cut_event.set()
             if IS_CONTROL:
                 server.process.send_signal(signal.SIGSTOP)
-            connection = cluster.servers[0].connect()
+            connection = cluster[1].connect()
             for key in KEYS:
-                connection.call_until_success("SET", key, 1)
+                connection.call_until_deadline("SET", key, 1)
             time.sleep(20)
             early_count = output_path.read_text().count('"commit"')
             server.process.send_signal(signal.SIGCONT)
@@ -70,4 +75,4 @@ def main():
             consumer.kill()
 
 
-run_main(main)
+run_script(main)

@@ -1,9 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """One valid commit of 8 MiB deposes its shard's leaders repeatedly on lossless links of 100 Mbit/s.
 
 Each server is reached through a proxy that limits what it sends to its peers. --control sends the same 8 MiB in eight commits.
 """
 import threading
-from common import *
+import os, socket, time
+
+from checks.harness.process_cluster import ManualCluster
+from checks.harness.resp import RespError
+from checks.harness.script import IS_CONTROL, MIB, log_event, run_script
 
 LINK_BYTES_PER_SECOND = float(os.environ.get("LINK_MBIT", 100)) * 1e6 / 8
 VALUE_COUNT = int(os.environ.get("VALUE_COUNT", 8))
@@ -74,29 +80,29 @@ def run_small_writes(server, key, stop_event, success_times):
 
 
 def main():
-    with Cluster(3) as cluster:
-        links = {server: Link() for server in cluster.servers}
-        for server in cluster.servers:
+    with ManualCluster(3) as cluster:
+        links = {server: Link() for server in cluster.list_servers()}
+        for server in cluster.list_servers():
             server.heap_mb = 1536
             server.address = f"127.0.0.1:{server.port + PROXY_PORT_OFFSET}"
             start_thread(run_proxy, server, links)
         cluster.initialize("--shards", 1)
-        count_elections = lambda: sum(server.read_metric("probekv_replication_elections_total") for server in cluster.servers)
-        connection = cluster.servers[0].connect(60)
-        connection.call_until_success("SET", "small", 1)
+        count_elections = lambda: sum(server.read_metric("replication_elections_total") for server in cluster.list_servers())
+        connection = cluster[1].connect(60)
+        connection.call_until_deadline("SET", "small", 1)
         first_election_count = count_elections()
         stop_event, success_times = threading.Event(), [time.monotonic()]
-        threads = [start_thread(run_small_writes, server, f"small:{server.id}", stop_event, success_times)
-                   for server in cluster.servers]
+        threads = [start_thread(run_small_writes, server, f"small:{server.number}", stop_event, success_times)
+                   for server in cluster.list_servers()]
         writes = [("SET", f"document:{index}", os.urandom(MIB)) for index in range(VALUE_COUNT)]
         commits = writes if IS_CONTROL else [[part for write in writes for part in write]]
         failure_count = 0
         for attempt in range(ATTEMPT_COUNT):
-            connection = cluster.servers[attempt].connect(60)
+            connection = cluster.list_servers()[attempt].connect(60)
             for operations in commits:
-                reply = connection.call("TXN.COMMIT", connection.call_until_success("TXN.BEGIN")[0], *operations)
+                reply = connection.call("TXN.COMMIT", connection.call_until_deadline("TXN.BEGIN")[0], *operations)
                 failure_count += isinstance(reply, RespError)
-            print_progress(f"server {attempt + 1}: {reply}; {count_elections() - first_election_count:.0f} elections so far")
+            log_event(f"server {attempt + 1}: {reply}; {count_elections() - first_election_count:.0f} elections so far")
             time.sleep(2)
         stop_event.set()
         for thread in threads:
@@ -110,4 +116,4 @@ def main():
             f"and no server acknowledged a small write for {outage_seconds:.1f} s")
 
 
-run_main(main)
+run_script(main)

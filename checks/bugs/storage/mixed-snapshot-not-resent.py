@@ -1,10 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """A snapshot to a server of the previous release must survive a reset connection, as it does within one release.
 
 Server 3 restarts with an empty disk on OLD_LAUNCHER, in an unfinalized cluster whose other servers run LAUNCHER. Proxies close
 each connection after RESET_BYTES. --control restarts server 3 on LAUNCHER.
 """
 import threading
-from common import *
+import os, shutil, signal, socket, time
+
+from checks.harness.process_cluster import ManualCluster
+from checks.harness.script import IS_CONTROL, MIB, SetupError, run_script, wait_until
 
 DATA_BYTES = 60 * MIB
 RESET_BYTES = 40 * MIB
@@ -51,25 +56,25 @@ def run_proxy(server):
 
 
 def main():
-    with Cluster(3) as cluster:
-        first, second, rebuilt = cluster.servers
+    with ManualCluster(3) as cluster:
+        first, second, rebuilt = cluster.list_servers()
         new_launcher, cluster.launcher = cluster.launcher, os.environ["OLD_LAUNCHER"]
-        for server in cluster.servers:
+        for server in cluster.list_servers():
             server.address = f"127.0.0.1:{server.port + PROXY_PORT_OFFSET}"
             start_thread(run_proxy, server)
         cluster.initialize("--shards", 1)
         connection = first.connect()
         for batch in range(DATA_BYTES // (64 * 2048)):
-            connection.call_until_success("MSET", *(part for index in range(64) for part in (f"row:{batch}:{index}", os.urandom(2048))))
+            connection.call_until_deadline("MSET", *(part for index in range(64) for part in (f"row:{batch}:{index}", os.urandom(2048))))
         cluster.launcher = new_launcher
         for server in first, second:
             server.stop(signal.SIGTERM)
             server.start()
             if not cluster.wait_until_ready(60):
-                raise SetupError(f"server {server.id} is not ready after its upgrade")
+                raise SetupError(f"server {server.number} is not ready after its upgrade")
 
         rebuilt.stop()
-        shutil.rmtree(rebuilt.data_path)
+        shutil.rmtree(rebuilt.data_directory)
         resets_enabled.set()
         cluster.launcher = new_launcher if IS_CONTROL else os.environ["OLD_LAUNCHER"]
         rebuilt.start()
@@ -80,4 +85,4 @@ def main():
                                  f"{len(reset_times)} resets and {abandoned_count} abandoned snapshots")
 
 
-run_main(main)
+run_script(main)

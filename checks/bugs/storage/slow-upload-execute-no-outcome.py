@@ -1,9 +1,15 @@
+# resources: cpus=3 memory_gb=4 seconds=30
+
 """An execute of 3 MiB gets its outcome on a healthy cluster if the client's link has 16 Mbit/s, as a write of 3 MiB does.
 
 Each server is reached through a proxy that limits only what clients send. --control has 160 Mbit/s.
 """
 import contextlib, threading
-from common import *
+import socket, subprocess, time
+from pathlib import Path
+
+from checks.harness.process_cluster import ManualCluster
+from checks.harness.script import IS_CONTROL, MIB, run_script
 
 LINK_BYTES_PER_SECOND = 20e6 if IS_CONTROL else 2e6
 PROXY_PORT_OFFSET = 5
@@ -43,8 +49,8 @@ def run_proxy(server):
 
 
 def main():
-    with Cluster(3) as cluster:
-        for server in cluster.servers:
+    with ManualCluster(3) as cluster:
+        for server in cluster.list_servers():
             server.heap_mb = 768
             server.address = f"127.0.0.1:{server.port + PROXY_PORT_OFFSET}"
             start_thread(run_proxy, server)
@@ -52,11 +58,11 @@ def main():
         root = Path(cluster.launcher).resolve().parent.parent
         library = next(path for path in (root / "lib", root / "probekv-cli/target/lib") if path.is_dir())
         output = subprocess.check_output(["java", "-Xmx512m", "-cp", f"{library}/*", Path(__file__).with_name("SlowUpload.java"),
-                                          ",".join(server.address for server in cluster.servers)], text=True, timeout=120)
+                                          ",".join(server.address for server in cluster.list_servers())], text=True, timeout=120)
         assert "write: OK" in output, output
-        stored_outcome = cluster.servers[0].connect().call_until_success("TXN.OUTCOME", "payment")
+        stored_outcome = cluster[1].connect().call_until_deadline("TXN.OUTCOME", "payment")
         return "execute: OK" not in output, (
             f"{'; '.join(output.splitlines())}; the record is {stored_outcome}; the client sent {sum(sent_sizes) // MIB} MiB")
 
 
-run_main(main)
+run_script(main)

@@ -1,0 +1,1 @@
+"""Clusters, RESP clients and helpers for the checks that run real processes. See checks/bugs/README.md."""
