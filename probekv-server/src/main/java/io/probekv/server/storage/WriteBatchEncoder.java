@@ -47,6 +47,7 @@ final class WriteBatchEncoder implements StoreWriter {
   private final WireWriter output = new WireWriter(INITIAL_BUFFER_BYTES);
   private final List<KeyRange> deletedDataRanges = new ArrayList<>();
   private @Nullable WriteBatch nativeBatch;
+  private @Nullable WriteBatch separatePuts;
   private int recordCount;
   private boolean isDiskFull;
 
@@ -76,6 +77,7 @@ final class WriteBatchEncoder implements StoreWriter {
     nativeBatch = null;
     deletedDataRanges.clear();
     batch.writeTo(this);
+    flushSeparatePuts();
     return getNativeBatch();
   }
 
@@ -106,14 +108,25 @@ final class WriteBatchEncoder implements StoreWriter {
 
   @Override
   public void putSeparately(byte[] key, byte[] value) {
-    if (!isBufferFull()) {
-      put(key, value);
-    } else if (!isDiskFull) {
-      try (WriteBatch batch = new WriteBatch()) {
-        batch.put(metadataFamily, key, value);
+    if (separatePuts == null) {
+      separatePuts = new WriteBatch();
+    }
+    try {
+      separatePuts.put(metadataFamily, key, value);
+    } catch (RocksDBException e) {
+      throw RocksDatabase.convertError(e);
+    }
+    onPut.recordKey(key, 0, key.length);
+    if (separatePuts.getDataSize() >= MAX_BUFFER_BYTES) {
+      flushSeparatePuts();
+    }
+  }
+
+  private void flushSeparatePuts() {
+    try (WriteBatch batch = separatePuts) {
+      separatePuts = null;
+      if (batch != null && !isDiskFull) {
         isDiskFull = !writeSeparateBatch.test(batch);
-      } catch (RocksDBException e) {
-        throw RocksDatabase.convertError(e);
       }
     }
   }

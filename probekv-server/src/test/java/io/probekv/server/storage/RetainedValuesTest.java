@@ -19,8 +19,11 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.ValueKind;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +32,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RetainedValuesTest {
   private static final byte[] VALUE =
       StoredValues.encodeValue(new byte[1 << 20], StoredValues.NO_EXPIRY, ValueKind.PLAIN);
+  private static final RetainedSnapshot SNAPSHOT =
+      new RetainedSnapshot(1, 1, 0, Key.SLOT_COUNT, ExpiryCutoff.INITIAL, List.of(), 0);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -37,12 +42,8 @@ class RetainedValuesTest {
     try (StorageFixture fixture = new StorageFixture(directory.resolve("data"), directory)) {
       Store store = fixture.store;
       RetainedSnapshots snapshots = new RetainedSnapshots(store, 1, "scan");
-      KeyLoader loader =
-          new KeyLoader(store, new VersionCache(64 << 20), new SimpleMeterRegistry(), () -> 0);
-      ShardData data = new ShardData(loader, 0, ExpiryCutoff.INITIAL, snapshots);
-      RetainedSnapshot snapshot =
-          new RetainedSnapshot(1, 1, 0, Key.SLOT_COUNT, ExpiryCutoff.INITIAL, List.of(), 0);
-      snapshots.startSnapshot(snapshot);
+      ShardData data = createData(store, snapshots);
+      snapshots.startSnapshot(SNAPSHOT);
       List<Key> keys = IntStream.range(0, 40).mapToObj(i -> Key.of("key" + i)).toList();
       for (Key key : keys) {
         fixture.awaitCallback(
@@ -66,10 +67,56 @@ class RetainedValuesTest {
       fixture.awaitCallback(onWritten -> store.write(observedCheckpoint, onWritten));
 
       assertThat(copiedKeys).hasSizeGreaterThan(30);
-      PinnedSnapshot pinned = snapshots.pinSnapshot(snapshot);
+      PinnedSnapshot pinned = snapshots.pinSnapshot(SNAPSHOT);
       assertThat(keys).allMatch(key -> pinned.readEntry(key) != null);
       pinned.close();
       assertThat(keys).allMatch(key -> store.get(StoreKeys.encodeDataKey(key)) == null);
     }
+  }
+
+  /** A checkpoint between a snapshot's start and completion stores values that are too late. */
+  @Test
+  void splitPrefersCompletedValuesToStoredCopies(@TempDir Path directory) throws Exception {
+    try (StorageFixture fixture = new StorageFixture(directory.resolve("data"), directory)) {
+      Store store = fixture.store;
+      RetainedSnapshots snapshots = new RetainedSnapshots(store, 1, "scan");
+      ShardData data = createData(store, snapshots);
+      List<Key> keys =
+          IntStream.range(0, 20)
+              .mapToObj(i -> Key.of("key" + i))
+              .filter(key -> key.getSlot() > 0)
+              .toList();
+      snapshots.startSnapshot(new RetainedSnapshot(1, 1, 0, Key.SLOT_COUNT, null, List.of(), 0));
+      for (Key key : keys) {
+        writeBatch(fixture, writer -> writer.put(StoreKeys.encodeDataKey(key), VALUE));
+        data.putValue(key, null, 3, false);
+      }
+      writeBatch(fixture, data.takeCheckpoint());
+      byte[] snapshotValue = {42};
+      byte[] storedValue =
+          StoredValues.encodeValue(snapshotValue, StoredValues.NO_EXPIRY, ValueKind.PLAIN);
+      snapshots.completeSnapshot(SNAPSHOT, keys, Collections.nCopies(keys.size(), storedValue));
+
+      writeBatch(fixture, snapshots.forkState(1, 2));
+
+      RetainedSnapshots child = new RetainedSnapshots(store, 2, "scan");
+      PinnedSnapshot pinned = child.pinSnapshot(child.findSnapshot(1, 1, Key.SLOT_COUNT));
+      List<Key> wrongKeys =
+          keys.stream()
+              .filter(key -> !Arrays.equals(pinned.readEntry(key).value(), snapshotValue))
+              .toList();
+      pinned.close();
+      assertThat(wrongKeys).isEmpty();
+    }
+  }
+
+  private static ShardData createData(Store store, RetainedSnapshots snapshots) {
+    KeyLoader loader =
+        new KeyLoader(store, new VersionCache(64 << 20), new SimpleMeterRegistry(), () -> 0);
+    return new ShardData(loader, 0, ExpiryCutoff.INITIAL, snapshots);
+  }
+
+  private static void writeBatch(StorageFixture fixture, StoreBatch batch) throws Exception {
+    fixture.awaitCallback(onWritten -> fixture.store.write(batch, onWritten));
   }
 }

@@ -56,6 +56,14 @@ final class SimStoreData {
     List<Consumer<TreeMap<byte[], byte[]>>> changes = new ArrayList<>();
     batch.writeTo(
         new StoreWriter() {
+          private int separatePutCount;
+
+          @Override
+          public void putSeparately(byte[] key, byte[] value) {
+            put(key, value);
+            changes.add(separatePutCount++, changes.remove(changes.size() - 1));
+          }
+
           @Override
           public void put(
               byte[] key,
