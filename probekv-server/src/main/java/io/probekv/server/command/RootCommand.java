@@ -7,8 +7,10 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -18,6 +20,7 @@ import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The {@code probekv} command. Exit codes: 0 success, 1 failure, 2 invalid arguments. */
@@ -38,18 +41,32 @@ public final class RootCommand {
           FileAlreadyExistsException.class, "File exists",
           NotDirectoryException.class, "Not a directory");
 
+  /** A shell or script may have reduced the two slashes after the scheme to one. */
+  private static final Pattern URL_PREFIX = Pattern.compile("\\s*[A-Za-z][A-Za-z0-9+.-]+:/");
+
   private RootCommand() {}
 
   public static CommandLine createCommandLine(List<Class<?>> subcommands) {
     CommandLine parser = new CommandLine(new RootCommand());
     subcommands.forEach(parser::addSubcommand);
     return parser
+        .registerConverter(Path.class, RootCommand::parseLocalPath)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionStrategy(RootCommand::executeCommand)
         .setParameterExceptionHandler((error, arguments) -> reportInvalidArguments(error))
         .setExecutionExceptionHandler(
             (error, command, parseResult) -> reportFailure(error, command));
+  }
+
+  /** {@link Path#of} would take a URL for a relative path, whose first directory is "s3:". */
+  private static Path parseLocalPath(String text) {
+    if (URL_PREFIX.matcher(text).lookingAt()) {
+      throw new TypeConversionException(
+          "'%s' is a URL, and only local paths are supported; write './%s' for a local path"
+              .formatted(text, text));
+    }
+    return Path.of(text);
   }
 
   /** The JVM replaces each byte of an argument that its locale cannot decode by U+FFFD. */
