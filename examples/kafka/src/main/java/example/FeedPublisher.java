@@ -1,10 +1,11 @@
 package example;
 
-import io.probekv.client.ScanPage;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ScanPage;
 import io.probekv.client.Transaction;
 import io.probekv.client.TransactionOptions;
 import io.probekv.client.feed.FeedBatch;
@@ -14,8 +15,9 @@ import io.probekv.client.feed.Subscription;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
-import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.feed.WriteFields;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,7 +62,7 @@ public final class FeedPublisher {
     String prefix = arguments[3];
     Map<String, Object> settings =
         Map.of("bootstrap.servers", arguments[1], "transactional.id", "probekv-" + topic);
-    try (ProbeKvClient client = ProbeKvClient.connect(arguments[0]);
+    try (ProbeKvClient client = connectClient(arguments[0]);
         KafkaProducer<String, String> producer =
             new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
       // This fences an earlier publisher, and ends its open transaction.
@@ -77,6 +79,16 @@ public final class FeedPublisher {
         }
       }
     }
+  }
+
+  /** Uses TLS if {@code PROBEKV_TLS_DIR} names a user's directory, as the commands do. */
+  static ProbeKvClient connectClient(String addresses) {
+    String tlsDirectory = System.getenv("PROBEKV_TLS_DIR");
+    return ProbeKvClient.connect(
+        addresses,
+        tlsDirectory == null
+            ? ClientOptions.DEFAULT
+            : ClientOptions.DEFAULT.withCredentials(Path.of(tlsDirectory)));
   }
 
   private static void createCursorTopic(String kafkaAddresses, String topic)
@@ -139,7 +151,7 @@ public final class FeedPublisher {
         timestamp = page.snapshotTimestamp();
         position = page.nextCursor();
         for (ScanEntry entry : page.entries()) {
-          puts.add(new Write.Put(entry.key(), entry.value(), entry.ttlMs()));
+          puts.add(new Write.Put(entry.key(), entry.value(), entry.ttlMs(), entry.kind()));
           putBytes += entry.key().getBytes().length + entry.value().length;
         }
         if (putBytes >= SNAPSHOT_TRANSACTION_BYTES || position == null) {
@@ -170,7 +182,7 @@ public final class FeedPublisher {
     int recordBytes = 0;
     for (Write write : writes) {
       for (ObjectNode operation : encodeWrite(write)) {
-        int operationBytes = operation.toString().getBytes(StandardCharsets.UTF_8).length + 1;
+        int operationBytes = countBytes(operation);
         if (recordBytes + operationBytes > MAX_OPERATIONS_BYTES) {
           sendRecord(record);
           operations.removeAll();
@@ -183,34 +195,29 @@ public final class FeedPublisher {
     sendRecord(record);
   }
 
-  /** A large value becomes a put of its first part and an append of the rest. */
+  /** A value that exceeds one record becomes a put of its first part and an append of the rest. */
   private static List<ObjectNode> encodeWrite(Write write) {
-    if (write instanceof Write.Add add) {
-      return List.of(createOperation(write.key(), "add").put("delta", add.delta()));
+    ObjectNode operation = TopicReader.JSON.valueToTree(WriteFields.toMap(write));
+    if (!(write instanceof Write.Put put) || countBytes(operation) <= MAX_OPERATIONS_BYTES) {
+      return List.of(operation);
     }
-    if (!(write instanceof Write.Put put)) {
-      return List.of(createOperation(write.key(), "delete"));
-    }
+    // A part may end within a character, so parts are always in Base64.
+    operation.remove("value");
     List<ObjectNode> parts = new ArrayList<>();
-    for (int start = 0; start == 0 || start < put.value().length; start += MAX_VALUE_PART_BYTES) {
+    for (int start = 0; start < put.value().length; start += MAX_VALUE_PART_BYTES) {
       int end = Math.min(put.value().length, start + MAX_VALUE_PART_BYTES);
       parts.add(
-          createOperation(write.key(), start == 0 ? "put" : "append")
-              .put("value_base64", Arrays.copyOfRange(put.value(), start, end))
-              .put("ttl_ms", put.ttlMs()));
+          operation
+              .deepCopy()
+              .put("op", start == 0 ? "put" : "append")
+              .put("value_base64", Arrays.copyOfRange(put.value(), start, end)));
     }
     return parts;
   }
 
-  private static ObjectNode createOperation(Key key, String name) {
-    ObjectNode operation = TopicReader.JSON.createObjectNode();
-    String text = new String(key.getBytes(), StandardCharsets.UTF_8);
-    if (Arrays.equals(text.getBytes(StandardCharsets.UTF_8), key.getBytes())) {
-      operation.put("key", text);
-    } else {
-      operation.put("key_base64", key.getBytes());
-    }
-    return operation.put("op", name);
+  /** Includes the comma that separates {@code operation} from the next. */
+  private static int countBytes(ObjectNode operation) {
+    return operation.toString().getBytes(StandardCharsets.UTF_8).length + 1;
   }
 
   private void commitCursor(long timestamp, String cursor) {

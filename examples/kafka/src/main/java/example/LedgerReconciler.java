@@ -6,9 +6,9 @@ import io.probekv.client.ProbeKvClient;
 import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.client.TxnReply;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -63,7 +63,7 @@ public final class LedgerReconciler {
   }
 
   private static Snapshot readSnapshot(String addresses, Key prefix) {
-    try (ProbeKvClient client = ProbeKvClient.connect(addresses)) {
+    try (ProbeKvClient client = FeedPublisher.connectClient(addresses)) {
       return client.runTransaction(
           TransactionOptions.READ_ONLY,
           transaction -> {
@@ -84,21 +84,25 @@ public final class LedgerReconciler {
 
   private static void applyWrites(JsonNode writes, Map<Key, byte[]> ledger) throws IOException {
     for (JsonNode write : writes) {
-      Key key =
-          write.has("key")
-              ? Key.of(write.get("key").asText())
-              : Key.wrap(write.get("key_base64").binaryValue());
+      Key key = Key.wrap(readBytes(write, "key"));
+      String operation = write.get("op").asText();
       if (write.has("delta")) {
         long balance = Decimals.parseLong(ledger.get(key)).orElseThrow();
         ledger.put(key, Decimals.formatLong(balance + write.get("delta").asLong()));
-      } else if (write.has("value_base64") && write.get("ttl_ms").asLong() == 0) {
-        byte[] start = write.get("op").asText().equals("append") ? ledger.get(key) : new byte[0];
-        byte[] part = write.get("value_base64").binaryValue();
+      } else if (!operation.equals("delete") && !write.has("ttl_ms")) {
+        byte[] start = operation.equals("append") ? ledger.get(key) : new byte[0];
+        byte[] part = readBytes(write, "value");
         ledger.put(
             key, ByteBuffer.allocate(start.length + part.length).put(start).put(part).array());
       } else {
         ledger.remove(key);
       }
     }
+  }
+
+  private static byte[] readBytes(JsonNode write, String name) throws IOException {
+    return write.has(name)
+        ? write.get(name).asText().getBytes(StandardCharsets.UTF_8)
+        : write.get(name + "_base64").binaryValue();
   }
 }

@@ -5,21 +5,17 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import io.probekv.client.feed.FeedBatch;
 import io.probekv.client.feed.FeedCommit;
-import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.feed.WriteFields;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharsetDecoder;
-import java.nio.charset.StandardCharsets;
+import java.util.Map;
 
 /** Writes the feed's JSON lines. docs/change-feed.md has the format. */
 final class FeedJsonWriter implements Closeable {
   private final JsonGenerator json;
-  private final CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
 
   FeedJsonWriter(OutputStream output) throws IOException {
     json =
@@ -54,31 +50,10 @@ final class FeedJsonWriter implements Closeable {
 
   private void writeOperation(Write write) throws IOException {
     json.writeStartObject();
-    json.writeStringField(
-        "op", write instanceof Write.Put ? "put" : write instanceof Write.Add ? "add" : "delete");
-    writeBytes("key", "key_base64", write.key().getBytes());
-    if (write instanceof Write.Add add) {
-      json.writeNumberField("delta", add.delta());
-    } else if (write instanceof Write.Put put) {
-      writeBytes("value", "value_base64", put.value());
-      if (put.ttlMs() != 0) {
-        json.writeNumberField("ttl_ms", put.ttlMs());
-      }
-      if (put.kind() == ValueKind.RECORD) {
-        json.writeBooleanField("idempotency_record", true);
-      }
+    for (Map.Entry<String, Object> field : WriteFields.toMap(write).entrySet()) {
+      json.writePOJOField(field.getKey(), field.getValue());
     }
     json.writeEndObject();
-  }
-
-  private void writeBytes(String textName, String base64Name, byte[] bytes) throws IOException {
-    CharBuffer text = CharBuffer.allocate(bytes.length);
-    if (decoder.reset().decode(ByteBuffer.wrap(bytes), text, true).isError()) {
-      json.writeBinaryField(base64Name, bytes);
-    } else {
-      json.writeFieldName(textName);
-      json.writeString(text.array(), 0, text.position());
-    }
   }
 
   private void endLine() throws IOException {
