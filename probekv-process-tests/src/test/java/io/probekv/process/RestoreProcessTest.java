@@ -115,13 +115,13 @@ final class RestoreProcessTest {
   }
 
   @Test
-  void overwriteRefusesLiveClusterEvenIfItHoldsOnlyKeysOfTheBackup() {
+  void resumeRefusesLiveClusterEvenIfItHoldsOnlyKeysOfTheBackup() {
     runRestore().assertExitCode(0);
     assertClusterEqualsBackup();
     client.write(List.of(new Write.Delete(LAST_KEY)));
-    assertThat(runRestore("--overwrite").assertExitCode(1).errors()).contains("not empty");
+    assertThat(runRestore("--resume").assertExitCode(1).errors()).contains("not empty");
     client.write(List.of(createAdd(FIRST_KEY, -5), createAdd(Key.of("later"), 5)));
-    assertThat(runRestore("--overwrite").assertExitCode(1).errors()).contains("not empty");
+    assertThat(runRestore("--resume").assertExitCode(1).errors()).contains("not empty");
     assertThat(List.of(readBalance(FIRST_KEY), readBalance(LAST_KEY))).containsExactly(95L, 0L);
   }
 
@@ -144,7 +144,7 @@ final class RestoreProcessTest {
     assertResumeRefusedAfter(createAdd(Key.of("new"), 1), new Write.Delete(Key.of("new")));
 
     assertUndoneDeleteRefusedAndDeleteCursor(backupFile);
-    runRestore("--overwrite").assertExitCode(0);
+    runRestore("--resume").assertExitCode(0);
     assertClusterEqualsBackup();
   }
 

@@ -75,7 +75,7 @@ final class SingleServerTest {
     assertThat(Files.getPosixFilePermissions(file))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     client.write(List.of(increment, new Write.Add(Key.of("later"), 5, Write.NO_FLOOR)));
-    CommandResult.runCommand("restore", connect, "--overwrite", file.toString()).assertExitCode(1);
+    CommandResult.runCommand("restore", connect, "--resume", file.toString()).assertExitCode(1);
     assertThat(List.of(client.getLong("saved"), client.getLong("later"))).containsExactly(2L, 5L);
   }
 

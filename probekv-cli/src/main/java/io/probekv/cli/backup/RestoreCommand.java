@@ -49,7 +49,7 @@ public final class RestoreCommand implements Callable<Integer> {
   String prefixText = "";
 
   @Option(
-      names = {"--resume", "--overwrite"},
+      names = "--resume",
       description = "Continue an interrupted restore of the same backup. No key is replaced.")
   boolean resume;
 

@@ -309,7 +309,7 @@ public sealed interface RaftMessage extends PeerMessage {
    * As of {@code commitIndex} the group has {@code membership}, which excludes the receiver.
    *
    * @param lossEpoch the number of losses accepted before that entry; indexes repeat after each
-   * @param isUnconfirmed what commit 575246bb reads instead of {@code confirmedRanges}
+   * @param isUnconfirmed reserved
    * @param confirmedRanges the keys of the sender's state if it has a leader; the receiver's copy
    *     of any other key may be the last one
    */
@@ -333,7 +333,7 @@ public sealed interface RaftMessage extends PeerMessage {
         Membership membership,
         long lossEpoch,
         List<SnapshotRange> confirmedRanges) {
-      this(groupId, commitIndex, membership, lossEpoch, confirmedRanges.isEmpty(), confirmedRanges);
+      this(groupId, commitIndex, membership, lossEpoch, false, confirmedRanges);
     }
 
     public Removed withoutConfirmation() {

@@ -20,7 +20,6 @@ import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.FeedReply;
-import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.WireReader;
@@ -185,7 +184,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     input.limitElements(MAX_REQUEST_ELEMENTS);
     try {
       requestId = input.readVarLong();
-      request = readRequest(input, context.getRequestVersion());
+      request = Request.CODEC.read(input, context.getRequestVersion());
     } catch (MalformedMessageException e) {
       if (input.hasExceededElementLimit()) {
         // FrameWriter ends a frame after a request of this size.
@@ -213,21 +212,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     } catch (RuntimeException | Error e) {
       FatalErrors.haltProcess(e);
     }
-  }
-
-  /**
-   * Reads a request at {@code clusterVersion}, but keeps the additions that make a payment apply
-   * once. They store nothing that release 1.0.0 cannot read.
-   */
-  static Request readRequest(WireReader input, int clusterVersion) {
-    if (clusterVersion >= ClusterVersions.SECOND) {
-      return Request.CODEC.read(input, clusterVersion);
-    }
-    WireReader duplicate = input.duplicate();
-    Request request = Request.CODEC.read(input, clusterVersion);
-    return request instanceof TxnRequest.Execute || request instanceof TxnRequest.Ping
-        ? Request.CODEC.read(duplicate, ClusterVersions.SECOND)
-        : request;
   }
 
   private void pauseReading(long pauseMs) {

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Only two lost disks and a server that is cut off during {@code accept-loss} know of its join. */
 final class LostJoinTest {
   @ParameterizedTest
-  @ValueSource(ints = {ClusterVersions.FIRST, ClusterVersions.SECOND})
+  @ValueSource(ints = {ClusterVersions.SECOND, ClusterVersions.THIRD})
   void returningServerIsAddedAgain(int clusterVersion) {
     Scenario scenario = new Scenario(clusterVersion);
     scenario.reconnectJoiner();
@@ -26,7 +26,7 @@ final class LostJoinTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {ClusterVersions.FIRST, ClusterVersions.SECOND})
+  @ValueSource(ints = {ClusterVersions.SECOND, ClusterVersions.THIRD})
   void returningServerKeepsItsIdAfterALaterJoin(int clusterVersion) {
     Scenario scenario = new Scenario(clusterVersion);
     SimServer laterJoiner = scenario.joinServer("later:7400");
@@ -37,7 +37,7 @@ final class LostJoinTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {ClusterVersions.FIRST, ClusterVersions.SECOND})
+  @ValueSource(ints = {ClusterVersions.SECOND, ClusterVersions.THIRD})
   void serverThatWasRemovedAfterTheLossIsNotAddedAgain(int clusterVersion) {
     Scenario scenario = new Scenario(clusterVersion);
     assertThat(

@@ -81,7 +81,8 @@ final class FaultSimulationTest {
   void keepsGuaranteesUnderFaultsBeforeFinalization(long seed) {
     assertThatCode(
             () ->
-                FaultSimulation.runSeed(new Simulator(seed), new Coverage(), ClusterVersions.FIRST))
+                FaultSimulation.runSeed(
+                    new Simulator(seed), new Coverage(), ClusterVersions.SECOND))
         .doesNotThrowAnyException();
   }
 

@@ -7,7 +7,6 @@ import io.probekv.core.flow.MemoryBudget;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.peer.RaftMessage;
-import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.Envelope;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -49,11 +48,8 @@ class SlowPeerTest {
     follower.startProcess();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {ClusterVersions.FIRST, ClusterVersions.SECOND})
-  void snapshotCarriesAValueLargerThanAFrame(int clusterVersion) {
-    List.of(1, 2)
-        .forEach(id -> cluster.getServer(id).getHost().setClusterVersion(() -> clusterVersion));
+  @Test
+  void snapshotCarriesAValueLargerThanAFrame() {
     byte[] key = StoreKeys.encodeMetadataKey(1, "list/large");
     byte[] value = new byte[Limits.MAX_FRAME_BYTES + 1];
     new Random(1).nextBytes(value);
@@ -192,30 +188,13 @@ class SlowPeerTest {
   }
 
   @Test
-  void lostChunkIsResentToAReceiverOfThePreviousRelease() {
+  void lostChunkIsResent() {
     restartFollowerBehindTheLog();
     Set<Long> chunkIndexesToDrop = new HashSet<>(List.of(0L, 2L));
     cluster.network.addFilter(
-        sent -> {
-          if (sent.message() instanceof RaftMessage.SnapshotReply reply) {
-            RaftMessage.SnapshotReply oldReply =
-                new RaftMessage.SnapshotReply(
-                    reply.groupId(),
-                    reply.header(),
-                    reply.installationId(),
-                    reply.writtenChunkCount(),
-                    reply.hasEnded(),
-                    0,
-                    0);
-            cluster.simulator.scheduleMicros(
-                100,
-                () ->
-                    cluster.network.deliverMessage(new Envelope(sent.from(), sent.to(), oldReply)));
-            return false;
-          }
-          return !(sent.message() instanceof RaftMessage.SnapshotChunk chunk
-              && chunkIndexesToDrop.remove(chunk.chunkIndex()));
-        });
+        sent ->
+            !(sent.message() instanceof RaftMessage.SnapshotChunk chunk
+                && chunkIndexesToDrop.remove(chunk.chunkIndex())));
 
     cluster.awaitConvergence();
 

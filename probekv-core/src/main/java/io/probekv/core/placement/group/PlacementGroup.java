@@ -51,8 +51,8 @@ public final class PlacementGroup implements StateMachine {
   /**
    * The checkpointed state. The initial counts set the number of shards that a grown cluster needs.
    *
-   * @param skippedServerIds the ids that only a lost log may have used. At cluster version 1,
-   *     {@code nextServerId} does not pass them.
+   * @param skippedServerIds the ids that only a lost log may have used. After a loss at cluster
+   *     version 1, {@code nextServerId} has not passed them.
    * @param survivingMapVersion the version from which the last accepted loss resumed, or 0
    */
   record State(
@@ -244,8 +244,7 @@ public final class PlacementGroup implements StateMachine {
   }
 
   private void proposeDelta(int clusterVersion, MapDelta delta, int nextShardId) {
-    int skippedCount =
-        recovery != null && clusterVersion >= ClusterVersions.SECOND ? SKIPPED_SERVER_ID_COUNT : 0;
+    int skippedCount = recovery != null ? SKIPPED_SERVER_ID_COUNT : 0;
     log.propose(
         COMMAND_CODEC.encode(new Command(clusterVersion, delta, nextShardId, skippedCount)));
   }

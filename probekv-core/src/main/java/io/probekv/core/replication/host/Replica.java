@@ -66,7 +66,6 @@ final class Replica
   final HardStateStore hardStateStore;
   final StoredState storedState;
   final AppliedState appliedState;
-  final RemovalVerifier removalVerifier;
   private final ReplicaState state;
   private final RaftLog log;
   private final RecoveryStatus recoveryStatus;
@@ -103,7 +102,6 @@ final class Replica
     fencing = state.fencing();
     leaderTracker = state.leaderTracker();
     appliedState = new AppliedState(state, this);
-    removalVerifier = new RemovalVerifier(state);
     health = new ReplicaHealth(state, appliedState);
     streamSource = new StreamSource(state, appliedState);
     catchUpStreams = new CatchUpStreams(streamSource);
@@ -199,9 +197,6 @@ final class Replica
   /** Returns whether the state may be deleted now, given {@code removal} from {@code senderId}. */
   boolean tryPrepareRemoval(int senderId, RaftMessage.Removed removal) {
     if (removal.confirmedRanges().isEmpty()) {
-      if (recovery == null || recovery.isClaimDurable()) {
-        removalVerifier.requestConfirmation(senderId, removal);
-      }
       return storedState.getRecord().isEmpty();
     }
     becomeFollower();

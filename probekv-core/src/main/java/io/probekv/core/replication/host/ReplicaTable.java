@@ -355,13 +355,6 @@ final class ReplicaTable {
       }
     } else if (replica != null) {
       replica.handleMessage(from, message);
-      RaftMessage.Removed confirmed =
-          message instanceof RaftMessage.RecoveryReply reply
-              ? replica.removalVerifier.findConfirmedRemoval(reply)
-              : null;
-      if (confirmed != null) {
-        handleRemoval(from, confirmed);
-      }
     } else if (isStarted && !busyGroups.contains(message.groupId())) {
       handleMessageWithoutReplica(from, message);
     }

@@ -8,9 +8,7 @@ import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.core.replication.state.StoredState;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreView;
-import io.probekv.protocol.Limits;
 import io.probekv.protocol.peer.RaftMessage;
-import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -23,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Streams a view of a fresh checkpoint to one peer, in small, paced and acknowledged chunks.
  *
  * <p>A late acknowledgement causes a probe. Only chunks that a later probe has overtaken are sent
- * again, so a slow link or disk gets no duplicates. A receiver of release 1.0.0 names neither the
- * probe nor the chunks that have arrived, so it gets every unwritten chunk again, once per probe.
+ * again, so a slow link or disk gets no duplicates.
  */
 final class SnapshotSender {
   /** Further peers wait for their turn, since a slow snapshot risks being outdated when it ends. */
@@ -36,12 +33,6 @@ final class SnapshotSender {
   private static final long CHUNK_INTERVAL_MS = 4;
 
   private static final int WINDOW_CHUNKS = 8;
-
-  /**
-   * A larger read may not fit a frame with the messages before it. Release 1.0.0 refuses its parts,
-   * but could not receive it whole either.
-   */
-  private static final int MAX_UNDIVIDED_BYTES = Limits.MAX_FRAME_BYTES - (65 << 10);
 
   private static final int RESEND_MS = 400;
   private static final int STALL_TIMEOUT_MS = 10_000;
@@ -169,9 +160,6 @@ final class SnapshotSender {
     if (unacknowledged.removeIf(sent -> sent.chunk().chunkIndex() < reply.writtenChunkCount())) {
       progressAtMs = context.getNowMs();
       resendAtMs = context.getNowMs() + RESEND_MS;
-    } else if (reply.probeIndex() == 0 && reply.receivedChunkCount() == 0) {
-      // Release 1.0.0 answers a probe by repeating its last acknowledgement.
-      unacknowledged.replaceAll(sent -> resendIfLost(sent, reply, probeCount));
     }
     scheduleChunk();
   }
@@ -219,10 +207,7 @@ final class SnapshotSender {
       closeView();
       return;
     }
-    boolean isContinued =
-        unsentData.remaining() > 2 * chunkBytes
-            && (context.getClusterVersion() >= ClusterVersions.SECOND
-                || unsentData.capacity() > MAX_UNDIVIDED_BYTES);
+    boolean isContinued = unsentData.remaining() > 2 * chunkBytes;
     byte[] data = new byte[isContinued ? chunkBytes : unsentData.remaining()];
     unsentData.get(data);
     RaftMessage.SnapshotChunk chunk =

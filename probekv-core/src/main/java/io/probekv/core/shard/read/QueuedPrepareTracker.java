@@ -9,7 +9,6 @@ import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.protocol.wire.ClusterVersions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
@@ -57,8 +56,7 @@ public final class QueuedPrepareTracker {
       return;
     }
     nextRoundMs = nowMs + ROUND_INTERVAL_MS + context.loop.getCongestionAllowanceMs() / 2;
-    if ((barrier.hasBlockedReads() || context.feed.hasReaders())
-        && context.environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND) {
+    if (barrier.hasBlockedReads() || context.feed.hasReaders()) {
       updateParticipants(nowMs);
       sendQueries(nowMs);
     }
