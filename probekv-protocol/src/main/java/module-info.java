@@ -9,5 +9,6 @@ module io.probekv.protocol {
   exports io.probekv.protocol.feed;
   exports io.probekv.protocol.peer;
   exports io.probekv.protocol.retry;
+  exports io.probekv.protocol.stripe;
   exports io.probekv.protocol.wire;
 }

@@ -30,9 +30,10 @@ final class LayeringTest {
           Map.entry("collection", Set.of()),
           Map.entry("runtime", Set.of("flow")),
           Map.entry("storage", Set.of("runtime")),
+          Map.entry("expiry", Set.of("storage")),
           Map.entry("feed", Set.of("storage")),
           Map.entry("flow", Set.of("collection")),
-          Map.entry("stripe", Set.of("collection", "runtime")),
+          Map.entry("stripe", Set.of("collection", "runtime", "storage")),
           Map.entry("lock", Set.of("runtime")),
           Map.entry("deadlock", Set.of("flow", "lock", "runtime")),
           Map.entry("replication", Set.of("flow", "runtime", "storage")),
@@ -43,6 +44,7 @@ final class LayeringTest {
               Set.of(
                   "collection",
                   "deadlock",
+                  "expiry",
                   "feed",
                   "flow",
                   "lock",
@@ -95,7 +97,13 @@ final class LayeringTest {
   void packagesHaveNoCycles() {
     for (String pattern :
         List.of(
-            "core.(*)..", "core.(**)", "resp.(**)", "server.(*)..", "server.(**)", "bench.(**)")) {
+            "core.(*)..",
+            "core.(**)",
+            "protocol.(**)",
+            "resp.(**)",
+            "server.(*)..",
+            "server.(**)",
+            "bench.(**)")) {
       slices().matching("io.probekv." + pattern).should().beFreeOfCycles().check(CLASSES);
     }
   }

@@ -11,12 +11,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable key with its slot. Keys sort by slot and then by unsigned bytes, as on disk.
  *
- * <p>A stripe of a {@link StripedCounter} has the bytes of its home key in another slot, so it
- * collides with no client's key. Stripe {@code i} is offset by the 16 bits of {@code i} in reverse
- * order, so the first {@code n} stripes are evenly spread for every {@code n}.
+ * <p>A stripe of a counter has the bytes of its home key in another slot, so it collides with no
+ * client's key. Stripe {@code i} is offset by the 16 bits of {@code i} in reverse order, so the
+ * first {@code n} stripes are evenly spread for every {@code n}.
  */
 public final class Key implements Comparable<Key> {
   public static final int SLOT_COUNT = 1 << 16;
+  public static final int MAX_STRIPE_COUNT = (1 << 12) - 1;
 
   private static final int SLOT_BITS = 16;
   private static final long LOW_BITS = 0x0101010101010101L;

@@ -12,7 +12,7 @@ public enum ValueKind {
   /** Written in disk format 1, which stored no kind: a plain value or a format 1 record. */
   UNTYPED,
   /**
-   * The home value of a {@link StripedCounter}, or a binary {@link StripeValue}. Clients only ever
+   * The home value of a {@code StripedCounter}, or a binary {@code StripeValue}. Clients only ever
    * see the plain sum.
    */
   STRIPED,
@@ -22,7 +22,7 @@ public enum ValueKind {
    */
   @Since(value = ClusterVersions.SECOND, section = 3)
   STRIPED_WITH_MOVES,
-  /** Like {@link #STRIPED_WITH_MOVES}, for a value with {@link EpochSums}. */
+  /** Like {@link #STRIPED_WITH_MOVES}, for a value with {@code EpochSums}. */
   @Since(value = ClusterVersions.SECOND, section = 3)
   STRIPED_WITH_EPOCHS;
 

@@ -16,7 +16,7 @@ public sealed interface Write extends Operation {
     return null;
   }
 
-  /** Returns this write without any {@link EpochSums} if it adds or moves stripes, or null. */
+  /** Returns this write without any epoch sums if it adds or moves stripes, or null. */
   default @Nullable AddStripes asAddStripes() {
     return null;
   }
@@ -84,7 +84,7 @@ public sealed interface Write extends Operation {
    * send it, and none receives it.
    *
    * @param delta is added to the key's number
-   * @param movedDelta is added to the key's {@link StripedCounter#movedSum}
+   * @param movedDelta is added to the key's moved sum
    */
   @Tag(3)
   record AddStripes(
@@ -94,6 +94,14 @@ public sealed interface Write extends Operation {
       @Since(value = ClusterVersions.SECOND, section = 3) long delta,
       @Since(value = ClusterVersions.SECOND, section = 3) long movedDelta)
       implements Write {
+    public static final long MAX_STRIPE_VALUE = 1L << 50;
+
+    /**
+     * Escrow sees a stripe's value plus this, so that its overflow check enforces the upper bound.
+     * As the floor of an add to a stripe, it keeps the stripe at 0 or above.
+     */
+    public static final long STRIPE_BIAS = Long.MAX_VALUE - MAX_STRIPE_VALUE;
+
     public AddStripes(Key key, int currentCount, int stripeCount) {
       this(key, currentCount, stripeCount, 0, 0);
     }
@@ -109,37 +117,16 @@ public sealed interface Write extends Operation {
 
     @Override
     public Add asAdd() {
-      return new Add(key, delta, key.isStripe() ? StripedCounter.STRIPE_BIAS : NO_FLOOR);
+      return new Add(key, delta, key.isStripe() ? STRIPE_BIAS : NO_FLOOR);
     }
   }
 
-  /** An {@link AddStripes} that also adds {@code encodedSums} to the key's {@link EpochSums}. */
+  /** An {@link AddStripes} that also adds {@code encodedSums} to the key's epoch sums. */
   @Since(value = ClusterVersions.SECOND, section = 3)
   @Tag(4)
   record AddEpochSums(
       Key key, int currentCount, int stripeCount, long delta, long movedDelta, byte[] encodedSums)
       implements Write {
-    public static AddEpochSums of(AddStripes addition, EpochSums sums) {
-      return new AddEpochSums(
-          addition.key(),
-          addition.currentCount(),
-          addition.stripeCount(),
-          addition.delta(),
-          addition.movedDelta(),
-          sums.getBytes());
-    }
-
-    /**
-     * Returns one side of a move from stripes to their home value. The sums total {@code amount}.
-     */
-    public static AddEpochSums createMove(Key key, long amount, EpochSums sums) {
-      return of(new AddStripes(key, 0, 0, key.isStripe() ? -amount : amount, 0), sums);
-    }
-
-    public EpochSums getEpochSums() {
-      return EpochSums.wrap(encodedSums);
-    }
-
     @Override
     public AddStripes asAddStripes() {
       return new AddStripes(key, currentCount, stripeCount, delta, movedDelta);

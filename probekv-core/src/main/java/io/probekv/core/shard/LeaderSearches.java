@@ -1,8 +1,8 @@
 package io.probekv.core.shard;
 
 import io.probekv.core.flow.PeerHealth;
+import io.probekv.core.shard.environment.ShardEnvironment;
 import io.probekv.core.shard.leader.CoordinatorAddress;
-import io.probekv.core.shard.leader.ShardEnvironment;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import java.util.LinkedHashSet;
 import java.util.Set;

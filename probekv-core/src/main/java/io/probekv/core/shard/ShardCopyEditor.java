@@ -1,7 +1,7 @@
 package io.probekv.core.shard;
 
 import io.probekv.core.replication.CopyEditor;
-import io.probekv.core.shard.leader.ShardEnvironment;
+import io.probekv.core.shard.environment.ShardEnvironment;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.storage.KeyRange;

@@ -11,7 +11,7 @@ import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.KeyPrefetcher;
 import io.probekv.core.shard.data.VersionCache;
-import io.probekv.core.shard.leader.ShardEnvironment;
+import io.probekv.core.shard.environment.ShardEnvironment;
 import io.probekv.core.shard.locking.DirectLocker;
 import io.probekv.core.shard.read.SnapshotPins;
 import io.probekv.core.shard.report.ContentionSampler;

@@ -1,8 +1,9 @@
 package io.probekv.core.stripe;
 
-import io.probekv.protocol.StripedCounter;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.stripe.StripedCounter;
 
 /**
  * The recent use of one counter at its home leader, and the stripes that it justifies. A counter is
@@ -34,7 +35,7 @@ final class CounterUsage {
   private static final long IDLE_MS = 60_000;
 
   /** It limits nothing until the first review. */
-  int targetCount = StripedCounter.MAX_STRIPE_COUNT;
+  int targetCount = Key.MAX_STRIPE_COUNT;
 
   /** The stripe count that the coordinators were last told to use. */
   int announcedCount;

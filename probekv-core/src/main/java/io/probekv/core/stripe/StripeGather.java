@@ -2,10 +2,10 @@ package io.probekv.core.stripe;
 
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.StripeValue;
-import io.probekv.protocol.StripedCounter;
-import io.probekv.protocol.StripedKey;
 import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.stripe.StripeValue;
+import io.probekv.protocol.stripe.StripedCounter;
+import io.probekv.protocol.stripe.StripedKey;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.probekv.core.stripe;
 
-import io.probekv.protocol.StripedCounter;
+import io.probekv.protocol.Key;
 
 /**
  * When a counter is striped. A read of a striped counter takes more round trips than that of a
@@ -28,7 +28,7 @@ public record StripeSettings(
     int maxStripeReadsPerSecond,
     int maxStripesPerStep) {
   public static final StripeSettings DEFAULT =
-      new StripeSettings(200, StripedCounter.MAX_STRIPE_COUNT, 4, 500, 200, 1, 64, 256);
+      new StripeSettings(200, Key.MAX_STRIPE_COUNT, 4, 500, 200, 1, 64, 256);
 
   /** For comparisons: a hot counter is then limited to one loop's rate. */
   public static final StripeSettings DISABLED = new StripeSettings(200, 0, 4, 500, 200, 1, 64, 256);

@@ -13,6 +13,7 @@ import io.probekv.core.txn.lifecycle.ReplySink;
 import io.probekv.core.txn.lifecycle.ResponseHandler;
 import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.core.txn.lifecycle.TransactionTable;
+import io.probekv.core.txn.stripe.Restriper;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.OperationDigest;
@@ -69,8 +70,10 @@ public final class Coordinator {
     table = new TransactionTable(context);
     responseHandler = new ResponseHandler(table);
     progressMonitor = new ProgressMonitor(table);
+    ClientSession stripeSession =
+        createSession((requestId, reply) -> {}, ClientOrigin.SERVER, true);
     restriper =
-        new Restriper(context, createSession((requestId, reply) -> {}, ClientOrigin.SERVER, true));
+        new Restriper(context, (request, sink) -> stripeSession.handleRequest(0, request, sink));
     loop.schedule(ProgressMonitor.TICK_MS, this::tick);
   }
 

@@ -1,7 +1,6 @@
 package io.probekv.protocol.wire;
 
 import io.probekv.protocol.Key;
-import io.probekv.protocol.StripedCounter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -48,7 +47,7 @@ final class ValueCodecs {
 
   static Key readKey(WireReader input) {
     int length = input.readVarInt();
-    if (length <= STRIPE_MARKER || length > STRIPE_MARKER + StripedCounter.MAX_STRIPE_COUNT) {
+    if (length <= STRIPE_MARKER || length > STRIPE_MARKER + Key.MAX_STRIPE_COUNT) {
       return Key.wrap(input.readRaw(length));
     }
     return Key.wrap(input.readBytes()).getStripe(length - STRIPE_MARKER);

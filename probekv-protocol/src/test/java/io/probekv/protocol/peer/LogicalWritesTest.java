@@ -3,8 +3,8 @@ package io.probekv.protocol.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Key;
-import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.stripe.StripedCounter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

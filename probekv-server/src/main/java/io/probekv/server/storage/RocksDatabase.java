@@ -1,11 +1,11 @@
 package io.probekv.server.storage;
 
-import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.storage.DamagedStorageException;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
+import io.probekv.core.stripe.StoredCounters;
 import io.probekv.protocol.cluster.ShardSize;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -255,7 +255,7 @@ final class RocksDatabase implements AutoCloseable {
     long sizeBytes = 0;
     // With an empty buffer, the iterator returns a length and copies nothing.
     byte[] emptyBuffer = new byte[0];
-    byte[] prefix = new byte[StoredValues.STRIPE_PREFIX_BYTES];
+    byte[] prefix = new byte[StoredCounters.STRIPE_PREFIX_BYTES];
     try (Slice end = new Slice(range.end());
         ReadOptions countOptions =
             new ReadOptions()
@@ -266,7 +266,7 @@ final class RocksDatabase implements AutoCloseable {
       iterator.seek(range.start());
       while (iterator.isValid() && visitedCount++ < maxKeyCount && sizeBytes < maxBytes) {
         int valueBytes = iterator.value(prefix);
-        keyCount += valueBytes >= prefix.length && StoredValues.isBinaryStripe(prefix) ? 0 : 1;
+        keyCount += valueBytes >= prefix.length && StoredCounters.isBinaryStripe(prefix) ? 0 : 1;
         sizeBytes += iterator.key(emptyBuffer) + valueBytes;
         iterator.next();
       }

@@ -1,11 +1,11 @@
 package io.probekv.sim.fault;
 
-import io.probekv.protocol.StripeValue;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
+import io.probekv.protocol.stripe.StripeValue;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.batch.Coverage;
 import java.util.HashMap;

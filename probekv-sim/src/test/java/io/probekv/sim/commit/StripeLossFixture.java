@@ -2,11 +2,11 @@ package io.probekv.sim.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.protocol.StripeValue;
-import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.stripe.StripeValue;
+import io.probekv.protocol.stripe.StripedCounter;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.cluster.SimTransaction;

@@ -3,8 +3,8 @@ package io.probekv.sim.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Key;
-import io.probekv.protocol.StripeValue;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.stripe.StripeValue;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.resp.SimRespCluster.Client;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -4,27 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.probekv.core.shard.data.ExpiryCutoff;
-import io.probekv.core.shard.data.ExpirySweeper;
+import io.probekv.core.expiry.ExpiryCutoff;
+import io.probekv.core.expiry.ExpirySweeper;
 import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.PinnedSnapshot;
 import io.probekv.core.shard.data.RetainedSnapshots;
 import io.probekv.core.shard.data.ShardData;
-import io.probekv.core.shard.data.SnapshotTooOldException;
-import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.data.VersionCache;
 import io.probekv.core.storage.KeyRange;
+import io.probekv.core.storage.SnapshotTooOldException;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
+import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Decimals;
-import io.probekv.protocol.EpochSums;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanBounds;
-import io.probekv.protocol.StripeValue;
-import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.stripe.EpochSums;
+import io.probekv.protocol.stripe.StripeValue;
+import io.probekv.protocol.stripe.StripedCounter;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.disk.SimDisk;
@@ -113,9 +113,9 @@ class ShardDataTest {
   void readHasEachEpochsCreditsOfItsTimestampWhenTheyApplyOutOfOrder() throws Exception {
     Key stripe = Key.of("counter").getStripe(1);
     data.addDelta(stripe, 9, 100);
-    data.addStripes(Write.AddEpochSums.createMove(stripe, 4, EpochSums.of(1, 0, 4)), 0, 110);
+    data.addStripes(EpochSums.of(1, 0, 4).createMove(stripe, 4), 0, 110);
     addCredit(stripe, 5, 1, 120);
-    data.addStripes(Write.AddEpochSums.createMove(stripe, 2, EpochSums.of(1, 1, 2)), 1, 400);
+    data.addStripes(EpochSums.of(1, 1, 2).createMove(stripe, 2), 1, 400);
     addCredit(stripe, 7, 1, 200);
     addCredit(stripe, 1, 0, 300);
 
@@ -132,11 +132,11 @@ class ShardDataTest {
 
   private void addCredit(Key stripe, long amount, int lossEpoch, long commitTimestamp) {
     var credit = new Write.AddStripes(stripe, 0, 0, amount, 0);
-    data.addStripes(Write.AddEpochSums.of(credit, EpochSums.EMPTY), lossEpoch, commitTimestamp);
+    data.addStripes(EpochSums.EMPTY.toWrite(credit), lossEpoch, commitTimestamp);
   }
 
   private void addStripes(Write.AddStripes addition, long commitTimestamp) {
-    data.addStripes(Write.AddEpochSums.of(addition, EpochSums.EMPTY), 0, commitTimestamp);
+    data.addStripes(EpochSums.EMPTY.toWrite(addition), 0, commitTimestamp);
   }
 
   @ParameterizedTest
@@ -311,7 +311,7 @@ class ShardDataTest {
   }
 
   private ExpirySweeper createSweeper() {
-    return new ExpirySweeper(store, data, () -> range, simulator::getNowMicros, 50);
+    return new ExpirySweeper(store, data::createDeleter, () -> range, simulator::getNowMicros, 50);
   }
 
   @Test

@@ -10,10 +10,8 @@ import io.probekv.core.stripe.StripeHints;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.Decimals;
-import io.probekv.protocol.EpochSums;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
@@ -22,6 +20,8 @@ import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.stripe.EpochSums;
+import io.probekv.protocol.stripe.StripedCounter;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimConnection;
 import io.probekv.sim.cluster.SimServer;
@@ -216,7 +216,7 @@ final class StripedCounterTest extends StripeFixture {
 
   @Test
   void fullStripeRefusesFurtherAdds() {
-    long addCount = StripedCounter.MAX_STRIPE_VALUE / StripedCounter.MAX_DELTA_MAGNITUDE;
+    long addCount = Write.AddStripes.MAX_STRIPE_VALUE / StripedCounter.MAX_DELTA_MAGNITUDE;
     Write[] payment = createPayment(2, StripedCounter.MAX_DELTA_MAGNITUDE);
     SimConnection connection = cluster.openConnection(1);
     for (int i = 0; i < addCount; i++) {
@@ -226,8 +226,8 @@ final class StripedCounterTest extends StripeFixture {
     assertThat(commit(createPayment(2, 1))).isEqualTo(OK);
     assertThat(readPart(counter.getStripe(2)))
         .asString()
-        .isEqualTo(Long.toString(StripedCounter.MAX_STRIPE_VALUE));
-    assertThat(readCounter()).isEqualTo(Long.toString(StripedCounter.MAX_STRIPE_VALUE + 111));
+        .isEqualTo(Long.toString(Write.AddStripes.MAX_STRIPE_VALUE));
+    assertThat(readCounter()).isEqualTo(Long.toString(Write.AddStripes.MAX_STRIPE_VALUE + 111));
   }
 
   @Test
@@ -491,8 +491,7 @@ final class StripedCounterTest extends StripeFixture {
     assertThat(getErrorCode(commit(createPut(counter.getStripe(1), "0")))).isEqualTo(ErrorCode.ERR);
     assertThat(getErrorCode(commit(new Write.AddStripes(counter, 3, 7)))).isEqualTo(ErrorCode.ERR);
     EpochSums sums = EpochSums.of(1, 0, 1);
-    assertThat(getErrorCode(commit(Write.AddEpochSums.createMove(counter, 1, sums))))
-        .isEqualTo(ErrorCode.ERR);
+    assertThat(getErrorCode(commit(sums.createMove(counter, 1)))).isEqualTo(ErrorCode.ERR);
     assertThat(getErrorCode(commit(new StripedCounter(0, 1, 0, sums).toWrite(counter))))
         .isEqualTo(ErrorCode.ERR);
     assertThat(getErrorCode(commit(new StripedCounter(0, 1).toWrite(counter))))

@@ -3,11 +3,11 @@ package io.probekv.sim.stripe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
-import io.probekv.protocol.EpochSums;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.StripeValue;
-import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.stripe.EpochSums;
+import io.probekv.protocol.stripe.StripeValue;
+import io.probekv.protocol.stripe.StripedCounter;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.cluster.SimTransaction;

@@ -2,11 +2,11 @@ package io.probekv.core.shard.commit;
 
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.replication.LossEpochs;
-import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.locking.ConditionChecker;
 import io.probekv.core.shard.locking.ShardTransaction;
 import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;

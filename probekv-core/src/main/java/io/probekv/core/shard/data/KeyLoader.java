@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Timer;
 import io.probekv.core.runtime.LatencyTimers;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import java.util.ArrayDeque;

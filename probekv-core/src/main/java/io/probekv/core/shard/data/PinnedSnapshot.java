@@ -1,8 +1,10 @@
 package io.probekv.core.shard.data;
 
+import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
+import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.ScanEntry;

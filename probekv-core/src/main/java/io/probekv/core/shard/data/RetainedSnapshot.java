@@ -1,7 +1,8 @@
 package io.probekv.core.shard.data;
 
-import io.probekv.protocol.StripedKey;
+import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.stripe.StripedKey;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Since;

@@ -1,13 +1,20 @@
 package io.probekv.core.shard.data;
 
+import io.probekv.core.expiry.ExpiryCutoff;
+import io.probekv.core.expiry.ExpiryHistory;
+import io.probekv.core.expiry.ExpirySweeper;
+import io.probekv.core.storage.SnapshotTooOldException;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
-import io.probekv.protocol.EpochSums;
+import io.probekv.core.storage.StoredValues;
+import io.probekv.core.stripe.StoredCounters;
+import io.probekv.core.stripe.StripeIndex;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.StripeValue;
-import io.probekv.protocol.StripedKey;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.stripe.EpochSums;
+import io.probekv.protocol.stripe.StripeValue;
+import io.probekv.protocol.stripe.StripedKey;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -164,16 +171,14 @@ public final class ShardData {
     }
   }
 
-  /** Returns a mark before every write that the store may lack. */
-  VersionCache.Mark markStoreState() {
-    return cache.createMark(Math.min(getFirstUnwrittenPosition(), cache.getEndPosition()));
+  public ExpirySweeper.Deleter createDeleter() {
+    // The mark precedes every write that the store may lack.
+    VersionCache.Mark mark =
+        cache.createMark(Math.min(getFirstUnwrittenPosition(), cache.getEndPosition()));
+    return (key, expiry, timestamp) -> deleteExpired(key, expiry, timestamp, mark);
   }
 
-  /**
-   * Deletes {@code key}, which had {@code expiry} in the store after {@code mark}, unless it has
-   * been rewritten. Returns false if that can no longer be known.
-   */
-  boolean deleteExpired(Key key, long expiry, long timestamp, VersionCache.Mark mark) {
+  private boolean deleteExpired(Key key, long expiry, long timestamp, VersionCache.Mark mark) {
     if (isClosed || !cache.hasAllWritesSince(mark)) {
       return false;
     }
@@ -211,22 +216,22 @@ public final class ShardData {
         visibleDelta += version.getDelta();
         byte[] after = version.copyValue();
         byte[] before = previous.copyValue();
-        int listedCount = StoredValues.getStripeCount(after);
-        if (listedCount > StoredValues.getStripeCount(before)) {
+        int listedCount = StoredCounters.getStripeCount(after);
+        if (listedCount > StoredCounters.getStripeCount(before)) {
           stripeCount = Math.max(stripeCount, listedCount);
         }
-        movedDelta += StoredValues.getMovedSum(after) - StoredValues.getMovedSum(before);
+        movedDelta += StoredCounters.getMovedSum(after) - StoredCounters.getMovedSum(before);
         epochDeltas =
             epochDeltas.add(
-                StoredValues.getEpochSums(after).subtract(StoredValues.getEpochSums(before)));
+                StoredCounters.getEpochSums(after).subtract(StoredCounters.getEpochSums(before)));
       }
       version = previous;
       visitedVersionCount++;
     }
 
     return hasVisibleAdds
-        ? StoredValues.addStripes(
-            StoredValues.addDelta(version.copyValue(), visibleDelta),
+        ? StoredCounters.addStripes(
+            StoredCounters.addDelta(version.copyValue(), visibleDelta),
             stripeCount,
             movedDelta,
             epochDeltas)
@@ -273,7 +278,7 @@ public final class ShardData {
 
   public void addDelta(Key key, long delta, long commitTimestamp) {
     long previous = retainNewest(key, loadNewest(key));
-    byte[] sum = StoredValues.addDelta(cache.getVersion(previous).copyValue(), delta);
+    byte[] sum = StoredCounters.addDelta(cache.getVersion(previous).copyValue(), delta);
     appendCommit(key, sum, previous, commitTimestamp).markAsAdd(delta);
   }
 
@@ -288,11 +293,11 @@ public final class ShardData {
                 .assignToEpoch(addition, lossEpoch)
             : addition;
     byte[] stored =
-        StoredValues.addStripes(
-            StoredValues.addDelta(before, change.delta()),
+        StoredCounters.addStripes(
+            StoredCounters.addDelta(before, change.delta()),
             change.stripeCount(),
             change.movedDelta(),
-            change.getEpochSums());
+            EpochSums.from(change));
     stripeIndex.recordValue(key, stored, commitTimestamp);
     appendCommit(key, stored, previous, commitTimestamp).markAsAdd(change.delta());
   }
@@ -429,7 +434,7 @@ public final class ShardData {
     List<StripedKey> keys = new ArrayList<>(stripeIndex.listKeys(firstSlot, endSlot));
     if (stripeIndex.hasMergeAfter(timestamp)) {
       for (Key key : listChangedKeys(timestamp, firstSlot, endSlot)) {
-        int stripeCount = StoredValues.getStripeCount(readAt(key, timestamp));
+        int stripeCount = StoredCounters.getStripeCount(readAt(key, timestamp));
         if (stripeCount > 0) {
           keys.add(new StripedKey(key, stripeCount));
         }

@@ -2,6 +2,7 @@ package io.probekv.core.shard.data;
 
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreWriter;
+import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Key;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

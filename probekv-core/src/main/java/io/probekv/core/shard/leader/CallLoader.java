@@ -2,6 +2,7 @@ package io.probekv.core.shard.leader;
 
 import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.ShardData;
+import io.probekv.core.shard.environment.ShardEnvironment;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;

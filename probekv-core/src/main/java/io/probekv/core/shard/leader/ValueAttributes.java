@@ -1,7 +1,7 @@
 package io.probekv.core.shard.leader;
 
-import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.state.ShardState;
+import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.client.TxnReply;
 import org.jspecify.annotations.Nullable;

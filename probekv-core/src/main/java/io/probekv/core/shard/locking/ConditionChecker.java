@@ -1,7 +1,7 @@
 package io.probekv.core.shard.locking;
 
-import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;

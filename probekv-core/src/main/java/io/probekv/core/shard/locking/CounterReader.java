@@ -1,7 +1,8 @@
 package io.probekv.core.shard.locking;
 
-import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.core.shard.stripe.StripeGuard;
+import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;

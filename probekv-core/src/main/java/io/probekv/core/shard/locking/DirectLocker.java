@@ -2,10 +2,10 @@ package io.probekv.core.shard.locking;
 
 import io.probekv.core.flow.Costs;
 import io.probekv.core.shard.data.ShardData;
-import io.probekv.core.shard.data.StoredValues;
 import io.probekv.core.shard.leader.CallLoader;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.leader.ValueAttributes;
+import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;

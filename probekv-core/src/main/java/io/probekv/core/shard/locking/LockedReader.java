@@ -1,7 +1,7 @@
 package io.probekv.core.shard.locking;
 
+import io.probekv.core.shard.environment.ShardEnvironment;
 import io.probekv.core.shard.leader.LeaderContext;
-import io.probekv.core.shard.leader.ShardEnvironment;
 import io.probekv.core.shard.leader.ValueAttributes;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ValueKind;

@@ -5,6 +5,7 @@ import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.Waiter;
 import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.core.shard.stripe.StripeWriter;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * {@code PROPOSED} on, only its outcome releases it. The withdrawal of an attempt to commit takes
  * it back to {@code READING}.
  */
-public final class ShardTransaction extends LockOwner {
+public final class ShardTransaction extends LockOwner implements StripeWriter {
   public enum Phase {
     /** Takes locks for reads. */
     READING,
@@ -119,7 +120,7 @@ public final class ShardTransaction extends LockOwner {
   ShardCommand.@Nullable Prepare prepare;
 
   /** The striped counters that it has read, whose coordinator has therefore locked all stripes. */
-  Set<Key> readStripedKeys = Set.of();
+  private Set<Key> readStripedKeys = Set.of();
 
   /** Whether its reads accept the writes of undecided transactions. */
   boolean readsUncommitted;
@@ -173,6 +174,7 @@ public final class ShardTransaction extends LockOwner {
     return phase;
   }
 
+  @Override
   public boolean isReleased() {
     return released;
   }
@@ -383,5 +385,15 @@ public final class ShardTransaction extends LockOwner {
 
   public @Nullable Wait findWait(int waitId) {
     return waits.get(waitId);
+  }
+
+  @Override
+  public LockOwner asLockOwner() {
+    return this;
+  }
+
+  @Override
+  public boolean hasReadStripedKey(Key key) {
+    return readStripedKeys.contains(key);
   }
 }

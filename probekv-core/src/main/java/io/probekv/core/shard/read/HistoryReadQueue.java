@@ -2,8 +2,8 @@ package io.probekv.core.shard.read;
 
 import io.micrometer.core.instrument.Counter;
 import io.probekv.core.shard.data.ShardData;
+import io.probekv.core.shard.environment.ShardEnvironment;
 import io.probekv.core.shard.leader.LeaderContext;
-import io.probekv.core.shard.leader.ShardEnvironment;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.Iterator;

@@ -1,8 +1,8 @@
 package io.probekv.core.shard.read;
 
 import io.probekv.core.runtime.HybridClock;
+import io.probekv.core.shard.environment.ShardEnvironment;
 import io.probekv.core.shard.leader.LeaderContext;
-import io.probekv.core.shard.leader.ShardEnvironment;
 import io.probekv.core.shard.locking.LockService;
 import io.probekv.core.shard.locking.ShardTransaction;
 import io.probekv.core.shard.locking.TransactionRegistry;

@@ -3,7 +3,7 @@ package io.probekv.core.shard.read;
 import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.shard.data.PinnedSnapshot;
-import io.probekv.core.shard.leader.ReadBudget;
+import io.probekv.core.shard.environment.ReadBudget;
 import io.probekv.core.storage.Store;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Limits;

@@ -2,14 +2,14 @@ package io.probekv.core.shard.read;
 
 import io.probekv.core.shard.commit.Voter;
 import io.probekv.core.shard.data.ShardData;
-import io.probekv.core.shard.data.SnapshotTooOldException;
+import io.probekv.core.shard.environment.ShardEnvironment;
 import io.probekv.core.shard.leader.CallLoader;
 import io.probekv.core.shard.leader.LeaderContext;
-import io.probekv.core.shard.leader.ShardEnvironment;
 import io.probekv.core.shard.leader.ValueAttributes;
 import io.probekv.core.shard.locking.LockService;
 import io.probekv.core.shard.locking.ShardTransaction;
 import io.probekv.core.shard.locking.TransactionRegistry;
+import io.probekv.core.storage.SnapshotTooOldException;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.peer.CoordinatorMessage;

@@ -1,6 +1,6 @@
 package io.probekv.core.shard.state;
 
-import io.probekv.core.shard.data.ExpiryCutoff;
+import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.ValueKind;

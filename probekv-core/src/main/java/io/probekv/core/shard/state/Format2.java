@@ -1,8 +1,8 @@
 package io.probekv.core.shard.state;
 
-import io.probekv.core.shard.data.ExpiryCutoff;
+import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.StripedKey;
+import io.probekv.protocol.stripe.StripedKey;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;
 import java.util.List;

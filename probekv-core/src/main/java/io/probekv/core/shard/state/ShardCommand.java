@@ -1,14 +1,14 @@
 package io.probekv.core.shard.state;
 
+import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.core.replication.ForkIncarnations;
-import io.probekv.core.shard.data.ExpiryCutoff;
 import io.probekv.core.shard.data.RetainedSnapshot;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.StripedKey;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.LogicalWrites;
 import io.probekv.protocol.peer.Vote;
+import io.probekv.protocol.stripe.StripedKey;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;

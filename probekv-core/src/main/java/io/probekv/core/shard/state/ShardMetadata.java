@@ -1,10 +1,10 @@
 package io.probekv.core.shard.state;
 
-import io.probekv.core.shard.data.ExpiryCutoff;
+import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreWriter;
-import io.probekv.protocol.StripedKey;
+import io.probekv.protocol.stripe.StripedKey;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Since;

@@ -1,10 +1,10 @@
 package io.probekv.core.shard.state;
 
+import io.probekv.core.expiry.ExpiryCutoff;
+import io.probekv.core.expiry.ExpiryHistory;
+import io.probekv.core.expiry.ExpirySweeper;
 import io.probekv.core.feed.FeedLog;
 import io.probekv.core.runtime.HybridClock;
-import io.probekv.core.shard.data.ExpiryCutoff;
-import io.probekv.core.shard.data.ExpiryHistory;
-import io.probekv.core.shard.data.ExpirySweeper;
 import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.RetainedSnapshots;
 import io.probekv.core.shard.data.ShardData;
@@ -80,7 +80,7 @@ public final class ShardState {
     sweeper =
         new ExpirySweeper(
             store,
-            data,
+            data::createDeleter,
             () -> StoreKeys.getDataRange(firstSlot, endSlot),
             readMonotonicMicros,
             metadata.earliestExpiry());

@@ -1,12 +1,12 @@
 package io.probekv.core.shard.state;
 
-import io.probekv.core.shard.data.ExpirySweeper;
+import io.probekv.core.expiry.ExpirySweeper;
 import io.probekv.core.shard.data.ShardData;
-import io.probekv.core.shard.data.StoredValues;
-import io.probekv.protocol.EpochSums;
+import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.stripe.EpochSums;
 
 /**
  * Applies committed writes to a shard's keys, and tracks their expiry times until the sweeper can
@@ -40,12 +40,11 @@ final class WriteApplier {
       writtenBytes += write.getSizeBytes();
       if (write instanceof Write.Add add && add.key().isStripe() && lossEpoch > 0) {
         var credit = new Write.AddStripes(add.key(), 0, 0, add.delta(), 0);
-        data.addStripes(Write.AddEpochSums.of(credit, EpochSums.EMPTY), lossEpoch, commitTimestamp);
+        data.addStripes(EpochSums.EMPTY.toWrite(credit), lossEpoch, commitTimestamp);
       } else if (write instanceof Write.Add add) {
         data.addDelta(add.key(), add.delta(), commitTimestamp);
       } else if (write instanceof Write.AddStripes addition) {
-        data.addStripes(
-            Write.AddEpochSums.of(addition, EpochSums.EMPTY), lossEpoch, commitTimestamp);
+        data.addStripes(EpochSums.EMPTY.toWrite(addition), lossEpoch, commitTimestamp);
       } else if (write instanceof Write.AddEpochSums addition) {
         data.addStripes(addition, lossEpoch, commitTimestamp);
       } else if (write instanceof Write.Put put) {

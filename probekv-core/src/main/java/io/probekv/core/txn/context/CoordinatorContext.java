@@ -53,7 +53,10 @@ public record CoordinatorContext(
         detector);
   }
 
-  /** Returns whether every server can read a {@link io.probekv.protocol.StripeValue#movedSum}. */
+  /**
+   * Returns whether every server can read a {@link
+   * io.probekv.protocol.stripe.StripeValue#movedSum}.
+   */
   public boolean canRecordMoves() {
     return clusterVersion.getAsInt() >= ClusterVersions.SECOND;
   }

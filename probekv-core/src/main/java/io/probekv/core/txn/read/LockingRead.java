@@ -5,6 +5,7 @@ import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.core.txn.state.ShardCall;
 import io.probekv.core.txn.state.WaitChain;
+import io.probekv.core.txn.stripe.StripeLocks;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.ValueKind;

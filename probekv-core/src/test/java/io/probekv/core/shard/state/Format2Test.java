@@ -2,7 +2,7 @@ package io.probekv.core.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.core.shard.data.ExpiryCutoff;
+import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.protocol.Key;
 import java.util.HexFormat;
 import java.util.List;

@@ -2,11 +2,11 @@ package io.probekv.core.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.protocol.EpochSums;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.StripeValue;
-import io.probekv.protocol.StripedCounter;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.stripe.EpochSums;
+import io.probekv.protocol.stripe.StripeValue;
+import io.probekv.protocol.stripe.StripedCounter;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;

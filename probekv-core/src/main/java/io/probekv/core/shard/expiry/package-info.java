@@ -1,0 +1,2 @@
+/** A shard leader's side of expiry: it proposes the cutoffs. */
+package io.probekv.core.shard.expiry;

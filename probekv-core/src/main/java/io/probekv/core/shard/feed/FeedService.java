@@ -1,0 +1,280 @@
+package io.probekv.core.shard.feed;
+
+import io.probekv.core.feed.FeedLog;
+import io.probekv.core.runtime.Interval;
+import io.probekv.core.shard.environment.CommandLog;
+import io.probekv.core.shard.environment.ShardEnvironment;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.core.shard.state.ShardState;
+import io.probekv.core.storage.StoredValues;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.feed.FeedReply;
+import io.probekv.protocol.feed.FeedRequest;
+import io.probekv.protocol.feed.FeedStatus;
+import io.probekv.protocol.peer.LogicalWrites;
+import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard leader's side of the change feed.
+ *
+ * <p>For a reader it logs its clock's reading. Every prepare later in the log, under any leader,
+ * has a higher timestamp, so only the undecided prepares before it can still commit below. The
+ * resolved timestamp therefore follows from the applied log alone, and a deposed leader's merely
+ * stops. See journal/decisions/change-feed.md.
+ */
+public final class FeedService {
+  /** Bounds the log entries that any number of readers cause. */
+  private static final long MIN_CLOSE_INTERVAL_MS = 25;
+
+  /** After this wait for the log, a reader is sent to look for another leader. */
+  private static final long WAIT_TIMEOUT_MS = 1000;
+
+  private static final long LEASE_RENEWAL_MS = 60_000;
+  private static final long READER_TIMEOUT_MS = 1000;
+  private static final int MAX_LEASE_COUNT = 64;
+  private static final int MAX_WAITING_REQUESTS = 4096;
+  private static final Reply OVERLOADED =
+      Reply.Failure.of(ErrorCode.OVERLOADED, "too many requests wait for the change feed");
+  static final Reply NO_LEADER = new ClusterReply.Feed(new FeedReply.Redirect(0));
+
+  /** {@code commandCount} of this service's commands must be applied before the reply. */
+  private record Waiter(
+      FeedRequest request, Consumer<Reply> onReply, long commandCount, long deadlineMs) {}
+
+  private final int shardId;
+  private final ShardEnvironment environment;
+  private final CommandLog log;
+  private final ShardState state;
+  private final FeedLog feed;
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final Interval closeInterval = new Interval(MIN_CLOSE_INTERVAL_MS);
+  private final Set<TxnId> describedEarlierPrepares = new HashSet<>();
+  private long readerDeadlineMs = Long.MIN_VALUE;
+  private long proposedCommandCount;
+  private long appliedCommandCount;
+  private int unappliedSettingCount;
+  private boolean hasStalledReader;
+
+  public FeedService(int shardId, ShardEnvironment environment, ShardState state, CommandLog log) {
+    this.shardId = shardId;
+    this.environment = environment;
+    this.log = log;
+    this.state = state;
+    feed = state.getFeed();
+    // A large prepare has a later log entry than its description, and may have been lost alone.
+    for (TxnId txnId : feed.listDescribedPrepares()) {
+      if (!state.getTransactions().isUndecided(txnId)) {
+        log.appendLazily(new ShardCommand.DescribePrepare(txnId, LogicalWrites.UNCHANGED));
+      }
+    }
+  }
+
+  /** Logs what the feed cannot tell from {@code prepare}. The caller appends that next. */
+  public void describePrepare(ShardMessage.Prepare request, ShardCommand.Prepare prepare) {
+    if (!feed.isRecording() && unappliedSettingCount == 0) {
+      return;
+    }
+    LogicalWrites writes = addReplacements(request.writes(), request.logicalWrites(), prepare);
+    if (!writes.isUnchanged()) {
+      log.appendLazily(new ShardCommand.DescribePrepare(prepare.txnId(), writes));
+    }
+  }
+
+  /**
+   * Describes {@code prepare} if it precedes the recording, whose start would otherwise await it.
+   */
+  public void describeEarlierPrepare(
+      ShardMessage.PreparedWrites request, ShardCommand.Prepare prepare) {
+    if (feed.isEarlierPrepare(prepare.txnId()) && describedEarlierPrepares.add(prepare.txnId())) {
+      log.appendCommand(
+          new ShardCommand.DescribePrepare(
+              prepare.txnId(), addReplacements(request.writes(), request.logicalWrites(), prepare)),
+          () -> describedEarlierPrepares.remove(prepare.txnId()));
+    }
+  }
+
+  /** Returns whether a client has recently asked for the resolved timestamp. */
+  public boolean hasReaders() {
+    return feed.isRecording() && environment.loop.getMonotonicMs() < readerDeadlineMs;
+  }
+
+  /** An add that keeps an expiry time appears as a put, so that every add ends a TTL. */
+  private LogicalWrites addReplacements(
+      List<Write> physicalWrites, LogicalWrites logical, ShardCommand.Prepare prepare) {
+    if (prepare.replacements().isEmpty()) {
+      return logical;
+    }
+    Map<Key, ShardCommand.Replacement> replacementsByKey = new HashMap<>();
+    prepare.replacements().forEach(entry -> replacementsByKey.put(entry.key(), entry));
+    Set<Key> hiddenKeys = new HashSet<>(logical.hiddenKeys());
+    List<Write> writes = new ArrayList<>(logical.addedWrites());
+    for (Write write : physicalWrites) {
+      ShardCommand.Replacement replacement = replacementsByKey.get(write.key());
+      if (replacement == null || hiddenKeys.contains(write.key().getHomeKey())) {
+        continue;
+      }
+      writes.add(
+          replacement.expiry() == StoredValues.NO_EXPIRY
+              ? write
+              : new Write.Put(
+                  write.key(),
+                  replacement.value(),
+                  StoredValues.computeTtlMs(replacement.expiry(), prepare.shardTime())));
+    }
+    return new LogicalWrites(logical.hiddenKeys(), writes);
+  }
+
+  public void handleRequest(FeedRequest request, Consumer<Reply> onReply) {
+    readerDeadlineMs = environment.loop.getMonotonicMs() + READER_TIMEOUT_MS;
+    hasStalledReader |= request instanceof FeedRequest.Read read && read.isStalled();
+    if (waiters.size() == MAX_WAITING_REQUESTS) {
+      onReply.accept(OVERLOADED);
+      return;
+    }
+    if (request instanceof FeedRequest.SetRetention setting) {
+      proposeRetention(FeedRequest.NO_LEASE, setting.retentionMs());
+      if (setting.endsLeases()) {
+        feed.getLeaseIds().forEach(leaseId -> proposeRetention(leaseId, 0));
+      }
+    } else if (request instanceof FeedRequest.SetLease lease) {
+      if (lease.isHeld()
+          && !feed.getLeaseIds().contains(lease.leaseId())
+          && feed.getLeaseIds().size() + unappliedSettingCount >= MAX_LEASE_COUNT) {
+        onReply.accept(
+            Reply.Failure.of(
+                ErrorCode.ERR,
+                "shard "
+                    + shardId
+                    + " has the limit of "
+                    + MAX_LEASE_COUNT
+                    + " running or interrupted backups; see 'probekv feed --end-leases'"));
+        return;
+      }
+      proposeRetention(lease.leaseId(), lease.isHeld() ? FeedRequest.LEASE_DURATION_MS : 0);
+    } else {
+      closeTimestampIfDue();
+    }
+    if (request instanceof FeedRequest.Read read) {
+      renewLeaseIfDue(read.leaseId());
+    }
+    waiters.add(
+        new Waiter(
+            request,
+            onReply,
+            proposedCommandCount,
+            environment.loop.getMonotonicMs() + WAIT_TIMEOUT_MS));
+    answerWaiters();
+  }
+
+  /**
+   * Keeps the entries and the lease {@code leaseId} for a reader that may not reach this server.
+   */
+  public void recordRedirectedReader(long leaseId) {
+    hasStalledReader = true;
+    closeTimestampIfDue();
+    renewLeaseIfDue(leaseId);
+  }
+
+  private void closeTimestampIfDue() {
+    if (feed.isRecording()
+        && appliedCommandCount == proposedCommandCount
+        && closeInterval.tryStart(environment.loop.getMonotonicMs())) {
+      proposeCommand(
+          new ShardCommand.CloseTimestamp(environment.clock.nextTimestamp(), hasStalledReader),
+          () -> {});
+      hasStalledReader = false;
+    }
+  }
+
+  private void renewLeaseIfDue(long leaseId) {
+    if (isOlder(leaseId, LEASE_RENEWAL_MS)) {
+      proposeRetention(leaseId, FeedRequest.LEASE_DURATION_MS);
+    }
+  }
+
+  public void tick() {
+    while (!waiters.isEmpty()
+        && waiters.element().deadlineMs() <= environment.loop.getMonotonicMs()) {
+      waiters.remove().onReply().accept(NO_LEADER);
+    }
+    if (feed.isRecording()) {
+      for (long leaseId : feed.getLeaseIds()) {
+        // The last read may have been a whole renewal interval after the last renewal.
+        if (isOlder(leaseId, FeedRequest.LEASE_DURATION_MS + LEASE_RENEWAL_MS)) {
+          proposeRetention(leaseId, 0);
+        }
+      }
+    }
+  }
+
+  public void close() {
+    waiters.forEach(waiter -> waiter.onReply().accept(NO_LEADER));
+    waiters.clear();
+  }
+
+  /** Returns whether the lease exists, is not being changed, and was renewed that long ago. */
+  private boolean isOlder(long leaseId, long ageMs) {
+    return unappliedSettingCount == 0 && feed.getLeaseAgeMs(leaseId) > ageMs;
+  }
+
+  private void proposeRetention(long leaseId, long retentionMs) {
+    unappliedSettingCount++;
+    proposeCommand(
+        new ShardCommand.SetFeedRetention(environment.clock.nextTimestamp(), leaseId, retentionMs),
+        () -> unappliedSettingCount--);
+  }
+
+  private void proposeCommand(ShardCommand command, Runnable onApplied) {
+    proposedCommandCount++;
+    log.appendCommand(
+        command,
+        () -> {
+          appliedCommandCount++;
+          onApplied.run();
+          answerWaiters();
+        });
+  }
+
+  private void answerWaiters() {
+    while (!waiters.isEmpty() && waiters.element().commandCount() <= appliedCommandCount) {
+      Waiter waiter = waiters.remove();
+      if (!(waiter.request() instanceof FeedRequest.Read read)) {
+        waiter.onReply().accept(createReply(state.createFeedStatus(), null));
+      } else if (!environment.feedReads.trySubmit(
+          onEnded -> readPage(read, waiter.onReply().andThen(reply -> onEnded.run())))) {
+        waiter.onReply().accept(OVERLOADED);
+      }
+    }
+  }
+
+  private void readPage(FeedRequest.Read read, Consumer<Reply> onReply) {
+    FeedStatus status = state.createFeedStatus();
+    if (log.isClosed()) {
+      // A snapshot may be replacing the stored entries.
+      onReply.accept(NO_LEADER);
+    } else if (feed.canServe(read)) {
+      feed.readPage(
+          read, status.resolvedTimestamp(), page -> onReply.accept(createReply(status, page)));
+    } else {
+      onReply.accept(createReply(status, null));
+    }
+  }
+
+  private static Reply createReply(FeedStatus status, FeedReply.@Nullable Page page) {
+    return new ClusterReply.Feed(new FeedReply.Result(status, page));
+  }
+}

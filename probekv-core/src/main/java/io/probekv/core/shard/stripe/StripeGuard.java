@@ -1,0 +1,237 @@
+package io.probekv.core.shard.stripe;
+
+import io.probekv.core.lock.LockTable;
+import io.probekv.core.replication.LossEpochs;
+import io.probekv.core.shard.data.ShardData;
+import io.probekv.core.shard.leader.LeaderContext;
+import io.probekv.core.storage.StoredValues;
+import io.probekv.core.stripe.StripePlanner;
+import io.probekv.protocol.Condition;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.stripe.EpochSums;
+import io.probekv.protocol.stripe.StripeValue;
+import io.probekv.protocol.stripe.StripedCounter;
+import io.probekv.protocol.wire.ClusterVersions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Function;
+
+/**
+ * A shard leader's checks of the writes to striped counters, which keep the invariants of {@link
+ * StripedCounter}. They run once the write's lock is granted, when no other transaction can remove
+ * the counter's stripes.
+ */
+public final class StripeGuard {
+  /** A prepared write that leaves the home key {@code key} only {@code stripeCount} stripes. */
+  private record PendingMerge(StripeWriter transaction, Key key, int stripeCount) {}
+
+  private final LeaderContext context;
+  private final ShardData data;
+  private final LockTable<?> table;
+  private final Function<Key, OptionalLong> readCounter;
+  private final Map<Key, Integer> stripeCounts;
+  private final StripePlanner planner;
+  private final StripeConfirmer confirmer;
+
+  /**
+   * The undecided transactions that add stripes, by home key. Those stripes may have credits before
+   * this shard learns the outcome, so the key already counts as striped.
+   */
+  private final Map<Key, StripeWriter> pendingAdditions = new HashMap<>();
+
+  private final List<PendingMerge> pendingMerges = new ArrayList<>();
+
+  /** {@code readCounter} returns the value on which escrow decides adds to a key. */
+  public StripeGuard(
+      LeaderContext context, LockTable<?> table, Function<Key, OptionalLong> readCounter) {
+    this.context = context;
+    this.table = table;
+    this.readCounter = readCounter;
+    data = context.state.getData();
+    stripeCounts = data.getStripeIndex().getStripeCounts();
+    confirmer = new StripeConfirmer(context);
+    planner =
+        new StripePlanner(
+            context.loop,
+            context.environment.router,
+            context.environment.stripeSettings,
+            stripeCounts,
+            this::countLeasableStripes,
+            readCounter,
+            context.replica::areAllVotersStreaming);
+  }
+
+  public StripePlanner getPlanner() {
+    return planner;
+  }
+
+  public StripeConfirmer getConfirmer() {
+    return confirmer;
+  }
+
+  /** Returns whether {@code key} may hold only a part of a counter. */
+  public boolean isPart(Key key) {
+    return key.isStripe()
+        || (!stripeCounts.isEmpty() && stripeCounts.containsKey(key))
+        || hasPendingAddition(key);
+  }
+
+  /** Returns the value on which escrow decides adds to the part {@code key}, or empty for none. */
+  public OptionalLong readPart(Key key) {
+    byte[] stored = data.readLatest(key);
+    byte[] value = StoredValues.decodeValue(stored);
+    if (key.isStripe()) {
+      StripeValue stripe = StripeValue.decodeValue(value);
+      return stripe.isClosed() || mayHaveLostFirstMove(stripe)
+          ? OptionalLong.empty()
+          : OptionalLong.of(Write.AddStripes.STRIPE_BIAS + stripe.getUnmovedSum(getLossEpoch()));
+    }
+    if (value == null) {
+      return OptionalLong.empty();
+    }
+    long number =
+        StoredValues.getKind(stored) == ValueKind.STRIPED
+            ? StripedCounter.decodeValue(value).homeValue()
+            : Decimals.parseLong(value).orElseThrow();
+    return StripedCounter.isValidHomeValue(number) ? OptionalLong.of(number) : OptionalLong.empty();
+  }
+
+  /**
+   * The home value may then account for more credits of epoch 0 than {@code stripe} has, and would
+   * hide new ones. The counter's next put or merge gives the stripe its epochs.
+   */
+  private boolean mayHaveLostFirstMove(StripeValue stripe) {
+    return !stripe.hasEpochs()
+        && getLossEpoch() > 0
+        && context.environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND;
+  }
+
+  private int getLossEpoch() {
+    return Math.toIntExact(LossEpochs.getEpoch(context.replica.getTerm()));
+  }
+
+  /** Takes note of the {@code writes} that {@code transaction} has in the log. */
+  public void recordPrepare(StripeWriter transaction, List<Write> writes) {
+    for (int i = 0; i < writes.size(); i++) {
+      Write.AddStripes addition = writes.get(i).asAddStripes();
+      if (addition != null && !addition.isMove()) {
+        pendingAdditions.values().removeIf(other -> other.isReleased());
+        pendingAdditions.put(addition.key(), transaction);
+      } else if (!stripeCounts.isEmpty() && writes.get(i).asAdd() == null) {
+        recordMerge(transaction, writes.get(i));
+      }
+    }
+  }
+
+  private void recordMerge(StripeWriter transaction, Write write) {
+    int remainingCount =
+        write instanceof Write.Put put && put.kind().isStriped()
+            ? StripedCounter.decodeValue(put.value()).stripeCount()
+            : 0;
+    if (remainingCount < stripeCounts.getOrDefault(write.key(), 0)) {
+      pendingMerges.removeIf(merge -> merge.transaction.isReleased());
+      pendingMerges.add(new PendingMerge(transaction, write.key(), remainingCount));
+    }
+  }
+
+  /**
+   * Returns how many stripes {@code key} keeps whatever its prepared writes' outcomes are. After an
+   * accepted loss, a merge can commit here although its stripes still exist and accept credits.
+   */
+  private int countLeasableStripes(Key key) {
+    pendingMerges.removeIf(merge -> merge.transaction.isReleased());
+    int stripeCount = confirmer.getUsableCount(key);
+    for (PendingMerge merge : pendingMerges) {
+      if (merge.key.equals(key)) {
+        stripeCount = Math.min(stripeCount, merge.stripeCount);
+      }
+    }
+    return stripeCount;
+  }
+
+  /** Returns the keys that {@code request} may not write or check as it does. */
+  public List<Key> listRefusedKeys(StripeWriter transaction, ShardMessage.Prepare request) {
+    List<Key> keys = new ArrayList<>(0);
+    for (Write write : request.writes()) {
+      if (!isAllowed(transaction, write)) {
+        keys.add(write.key());
+      }
+    }
+    for (Condition condition : request.conditions()) {
+      if (isPart(condition.key())) {
+        keys.add(condition.key());
+      }
+    }
+    return keys;
+  }
+
+  private boolean hasPendingAddition(Key key) {
+    StripeWriter transaction = pendingAdditions.isEmpty() ? null : pendingAdditions.get(key);
+    if (transaction != null && transaction.isReleased()) {
+      pendingAdditions.remove(key);
+      return false;
+    }
+    return transaction != null;
+  }
+
+  private boolean isAllowed(StripeWriter transaction, Write write) {
+    Key key = write.key();
+    Write.AddStripes addition = write.asAddStripes();
+    if (addition != null) {
+      return addition.isMove()
+          ? canMoveCredits(transaction, key)
+              && (!(write instanceof Write.AddEpochSums move) || isCurrentMove(move))
+          : canAddStripes(transaction, addition);
+    }
+    if (!isPart(key)) {
+      return true;
+    }
+    if (write instanceof Write.Add add) {
+      // Escrow may accept an add to a part, but only the whole counter can decline one.
+      return StripedCounter.canAddToHome(add)
+          && table.getHeldMode(transaction.asLockOwner(), key) == LockMode.ADD;
+    }
+    return key.isStripe() || transaction.hasReadStripedKey(key);
+  }
+
+  /** Only a home value that lists stripes can store a moved sum. */
+  private boolean canMoveCredits(StripeWriter transaction, Key key) {
+    return table.getHeldMode(transaction.asLockOwner(), key) == LockMode.ADD
+        && (key.isStripe() || stripeCounts.containsKey(key));
+  }
+
+  /**
+   * A stripe's shard may have lost a move of the credits of an earlier epoch, which must not move
+   * twice. A home value has sums only for its listed stripes, because a listing adds their totals.
+   */
+  private boolean isCurrentMove(Write.AddEpochSums move) {
+    Key key = move.key();
+    EpochSums sums = EpochSums.from(move);
+    return key.isStripe()
+        ? sums.findLastEpoch(key.getStripeIndex()) == getLossEpoch()
+        : sums.limitStripes(stripeCounts.getOrDefault(key, 0)).equals(sums);
+  }
+
+  /** The home value and its pending adds must be within the bounds of a striped counter. */
+  private boolean canAddStripes(StripeWriter transaction, Write.AddStripes addition) {
+    Key key = addition.key();
+    byte[] stored = data.readLatest(key);
+    return table.getHeldMode(transaction.asLockOwner(), key) == LockMode.ADD
+        && stored != null
+        && StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY
+        && !hasPendingAddition(key)
+        && stripeCounts.getOrDefault(key, 0) == addition.currentCount()
+        && StripedCounter.isValidHomeValue(readCounter.apply(key).orElse(Long.MAX_VALUE))
+        && Objects.requireNonNull(table.findLock(key)).listHolds().stream()
+            .allMatch(hold -> StripedCounter.isValidDelta(hold.getDelta()));
+  }
+}

@@ -1,0 +1,103 @@
+package io.probekv.core.storage;
+
+import io.probekv.protocol.Limits;
+import io.probekv.protocol.ValueKind;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored form of a value: a flag byte, an expiry time in shard time if the flag's lowest bit is
+ * set, then the user's bytes. The other seven bits are the code of the value's kind.
+ */
+public final class StoredValues {
+  /** The expiry time of a value that never expires. */
+  public static final long NO_EXPIRY = 0;
+
+  public static final int MAX_HEADER_BYTES = 1 + Long.BYTES;
+
+  private static final int EXPIRY_FLAG = 1;
+
+  /** Indexed by the stored code, so a new kind goes last. Format 1 always wrote code 0. */
+  private static final ValueKind[] KINDS = {
+    ValueKind.UNTYPED,
+    ValueKind.PLAIN,
+    ValueKind.RECORD,
+    ValueKind.STRIPED,
+    ValueKind.STRIPED_WITH_MOVES,
+    ValueKind.STRIPED_WITH_EPOCHS
+  };
+
+  private StoredValues() {}
+
+  public static byte[] encodeValue(byte[] value, long expiry, ValueKind kind) {
+    int headerBytes = expiry == NO_EXPIRY ? 1 : MAX_HEADER_BYTES;
+    byte[] stored = new byte[headerBytes + value.length];
+    stored[0] = (byte) (getKindCode(kind) << 1);
+    if (expiry != NO_EXPIRY) {
+      stored[0] |= EXPIRY_FLAG;
+      ByteBuffer.wrap(stored).putLong(1, expiry);
+    }
+    System.arraycopy(value, 0, stored, headerBytes, value.length);
+    return stored;
+  }
+
+  /** Returns the kind of {@code stored}, which is {@code PLAIN} for a missing value. */
+  public static ValueKind getKind(byte @Nullable [] stored) {
+    ValueKind kind = stored == null ? ValueKind.PLAIN : KINDS[(stored[0] & 0xFF) >> 1];
+    return kind.isStriped() ? ValueKind.STRIPED : kind;
+  }
+
+  /**
+   * Returns how many of the user's bytes a read of {@code prefixBytes} needs from the stored value
+   * that starts at {@code offset}. A striped value has no meaning unless it is whole.
+   */
+  public static int computeReadLimit(byte[] bytes, int offset, int prefixBytes) {
+    return KINDS[(bytes[offset] & 0xFF) >> 1].isStriped() ? Integer.MAX_VALUE : prefixBytes;
+  }
+
+  public static long getExpiry(byte @Nullable [] stored) {
+    return stored == null ? NO_EXPIRY : getExpiry(stored, 0);
+  }
+
+  /** Returns the expiry time of the stored value that starts at {@code offset}. */
+  public static long getExpiry(byte[] bytes, int offset) {
+    return (bytes[offset] & EXPIRY_FLAG) == 0
+        ? NO_EXPIRY
+        : ByteBuffer.wrap(bytes).getLong(offset + 1);
+  }
+
+  /** Returns the user's bytes, or null for a missing value. */
+  public static byte @Nullable [] decodeValue(byte @Nullable [] stored) {
+    return stored == null
+        ? null
+        : Arrays.copyOfRange(stored, stored.length - getValueLength(stored), stored.length);
+  }
+
+  /** Returns the number of the user's bytes. */
+  public static int getValueLength(byte @Nullable [] stored) {
+    return stored == null
+        ? 0
+        : stored.length - ((stored[0] & EXPIRY_FLAG) == 0 ? 1 : MAX_HEADER_BYTES);
+  }
+
+  /** Returns the lifetime that an unexpired value has at {@code shardTime}, or 0 for no limit. */
+  public static long computeTtlMs(byte @Nullable [] stored, long shardTime) {
+    return computeTtlMs(getExpiry(stored), shardTime);
+  }
+
+  public static long computeTtlMs(long expiry, long shardTime) {
+    return expiry == NO_EXPIRY
+        ? 0
+        : Math.max(1, Math.min(Limits.MAX_TTL_MS, (expiry - shardTime + 999) / 1000));
+  }
+
+  private static int getKindCode(ValueKind kind) {
+    for (int code = 0; code < KINDS.length; code++) {
+      if (KINDS[code] == kind) {
+        return code;
+      }
+    }
+    throw new IllegalArgumentException("value kind " + kind + " has no stored code");
+  }
+}

@@ -1,0 +1,85 @@
+package io.probekv.core.stripe;
+
+import io.probekv.core.storage.StoredValues;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.stripe.EpochSums;
+import io.probekv.protocol.stripe.StripedCounter;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and changes counters and stripes in the form of {@link StoredValues}. */
+public final class StoredCounters {
+  /** The bytes of a stored value that {@link #isBinaryStripe} needs. */
+  public static final int STRIPE_PREFIX_BYTES = 1 + Long.BYTES + Short.BYTES;
+
+  private StoredCounters() {}
+
+  /** Returns whether the stored value that starts with {@code prefix} is a stripe with sums. */
+  public static boolean isBinaryStripe(byte[] prefix) {
+    return StoredValues.getKind(prefix) == ValueKind.STRIPED && getStripeCount(prefix) == 0;
+  }
+
+  /**
+   * Applies a logged add. A leader logs one for a value with an expiry time only after its cutoff,
+   * so such a value counts as 0 whether or not this replica has deleted it yet.
+   */
+  public static byte[] addDelta(byte @Nullable [] stored, long delta) {
+    if (StoredValues.getKind(stored) == ValueKind.STRIPED) {
+      StripedCounter home = decodeStriped(stored);
+      StripedCounter sum =
+          new StripedCounter(
+              home.homeValue() + delta, home.stripeCount(), home.movedSum(), home.epochSums());
+      return StoredValues.encodeValue(sum.encodeValue(), StoredValues.NO_EXPIRY, sum.getKind());
+    }
+    long counter =
+        StoredValues.getExpiry(stored) != StoredValues.NO_EXPIRY
+            ? 0
+            : Decimals.parseLong(StoredValues.decodeValue(stored)).orElseThrow();
+    return StoredValues.encodeValue(
+        Decimals.formatLong(counter + delta), StoredValues.NO_EXPIRY, ValueKind.PLAIN);
+  }
+
+  /**
+   * Returns the counter or stripe {@code stored} with at least {@code stripeCount} stripes, and
+   * with {@code movedDelta} and {@code epochDeltas} added to its sums.
+   */
+  public static byte[] addStripes(
+      byte[] stored, int stripeCount, long movedDelta, EpochSums epochDeltas) {
+    if (stripeCount <= getStripeCount(stored) && movedDelta == 0 && epochDeltas.isEmpty()) {
+      return stored;
+    }
+    long homeValue =
+        StoredValues.getKind(stored) == ValueKind.STRIPED
+            ? decodeStriped(stored).homeValue()
+            : Decimals.parseLong(StoredValues.decodeValue(stored)).orElseThrow();
+    StripedCounter counter =
+        new StripedCounter(
+            homeValue,
+            Math.max(stripeCount, getStripeCount(stored)),
+            getMovedSum(stored) + movedDelta,
+            getEpochSums(stored).add(epochDeltas));
+    return StoredValues.encodeValue(
+        counter.encodeValue(), StoredValues.NO_EXPIRY, counter.getKind());
+  }
+
+  public static long getMovedSum(byte @Nullable [] stored) {
+    return StoredValues.getKind(stored) == ValueKind.STRIPED ? decodeStriped(stored).movedSum() : 0;
+  }
+
+  public static EpochSums getEpochSums(byte @Nullable [] stored) {
+    return StoredValues.getKind(stored) == ValueKind.STRIPED
+        ? decodeStriped(stored).epochSums()
+        : EpochSums.EMPTY;
+  }
+
+  public static int getStripeCount(byte @Nullable [] stored) {
+    return StoredValues.getKind(stored) == ValueKind.STRIPED
+        ? decodeStriped(stored).stripeCount()
+        : 0;
+  }
+
+  private static StripedCounter decodeStriped(byte @Nullable [] stored) {
+    return StripedCounter.decodeValue(Objects.requireNonNull(StoredValues.decodeValue(stored)));
+  }
+}

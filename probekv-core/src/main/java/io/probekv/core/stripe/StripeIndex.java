@@ -1,0 +1,125 @@
+package io.probekv.core.stripe;
+
+import io.probekv.core.collection.FilteredKeyMap;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.stripe.StripedKey;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of one replica whose latest value is a {@link
+ * io.probekv.protocol.stripe.StripedCounter}. Checkpoints store it.
+ */
+public final class StripeIndex {
+  private final Map<Key, Integer> stripeCounts = new FilteredKeyMap<>();
+
+  /** How many of each key's stripes every member of the shard is known to have in its log. */
+  private final Map<Key, Integer> confirmedCounts = new LinkedHashMap<>();
+
+  /** The counts that the leader is about to confirm. They are not replicated. */
+  private final Map<Key, Integer> candidateCounts = new LinkedHashMap<>();
+
+  /** What the leader has confirmed before cluster version 2, which cannot log or store it. */
+  private final Map<Key, Integer> localCounts = new LinkedHashMap<>();
+
+  private long lastMergeTimestamp;
+
+  /** Returns a view of each striped key's stripe count. */
+  public Map<Key, Integer> getStripeCounts() {
+    return Collections.unmodifiableMap(stripeCounts);
+  }
+
+  public void addKeys(List<StripedKey> keys) {
+    keys.forEach(striped -> stripeCounts.put(striped.key(), striped.stripeCount()));
+  }
+
+  /** Lists the striped keys from {@code firstSlot} up to {@code endSlot}. */
+  public List<StripedKey> listKeys(int firstSlot, int endSlot) {
+    return listRange(stripeCounts, firstSlot, endSlot);
+  }
+
+  public List<StripedKey> listConfirmed(int firstSlot, int endSlot) {
+    return listRange(confirmedCounts, firstSlot, endSlot);
+  }
+
+  public int getConfirmedCount(Key key) {
+    return confirmedCounts.getOrDefault(key, 0);
+  }
+
+  public void confirmStripes(List<StripedKey> keys) {
+    for (StripedKey striped : keys) {
+      confirmedCounts.merge(striped.key(), striped.stripeCount(), Math::max);
+      removeMergedStripes(confirmedCounts, striped.key());
+    }
+  }
+
+  public int getLocallyConfirmedCount(Key key) {
+    return localCounts.getOrDefault(key, 0);
+  }
+
+  public void confirmLocally(List<StripedKey> keys) {
+    keys.forEach(striped -> localCounts.put(striped.key(), striped.stripeCount()));
+  }
+
+  /** Makes the unconfirmed stripes the candidates, and returns whether there are any. */
+  public boolean selectCandidates(ToIntFunction<Key> getConfirmedCount) {
+    candidateCounts.clear();
+    stripeCounts.forEach(
+        (key, count) -> {
+          if (count > getConfirmedCount.applyAsInt(key)) {
+            candidateCounts.put(key, count);
+          }
+        });
+    return !candidateCounts.isEmpty();
+  }
+
+  /** Returns the candidates that have existed ever since their selection. */
+  public List<StripedKey> listCandidates() {
+    return listRange(candidateCounts, 0, Key.SLOT_COUNT);
+  }
+
+  private void removeMergedStripes(Map<Key, Integer> counts, Key key) {
+    Integer stripeCount = stripeCounts.get(key);
+    counts.computeIfPresent(
+        key,
+        (unused, count) -> stripeCount == null ? null : (Integer) Math.min(count, stripeCount));
+  }
+
+  private static List<StripedKey> listRange(Map<Key, Integer> counts, int firstSlot, int endSlot) {
+    return counts.entrySet().stream()
+        .filter(
+            entry -> entry.getKey().getSlot() >= firstSlot && entry.getKey().getSlot() < endSlot)
+        .map(entry -> new StripedKey(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  public void removeKeysFrom(int firstSlot) {
+    stripeCounts.keySet().removeIf(key -> key.getSlot() >= firstSlot);
+    confirmedCounts.keySet().retainAll(stripeCounts.keySet());
+    localCounts.keySet().retainAll(stripeCounts.keySet());
+  }
+
+  /** Returns whether a stripe that existed at {@code timestamp} may be missing from this index. */
+  public boolean hasMergeAfter(long timestamp) {
+    return lastMergeTimestamp > timestamp;
+  }
+
+  public void recordValue(Key key, byte @Nullable [] stored, long commitTimestamp) {
+    int stripeCount = StoredCounters.getStripeCount(stored);
+    if (stripeCount == 0 && stripeCounts.isEmpty()) {
+      return;
+    }
+    Integer previous =
+        stripeCount == 0 ? stripeCounts.remove(key) : stripeCounts.put(key, stripeCount);
+    if (previous != null && previous > stripeCount) {
+      removeMergedStripes(confirmedCounts, key);
+      removeMergedStripes(candidateCounts, key);
+      removeMergedStripes(localCounts, key);
+      lastMergeTimestamp = Math.max(lastMergeTimestamp, commitTimestamp);
+    }
+  }
+}

@@ -1,0 +1,224 @@
+package io.probekv.core.txn.stripe;
+
+import io.micrometer.core.instrument.Counter;
+import io.probekv.core.stripe.StripePlanner;
+import io.probekv.core.txn.context.CoordinatorContext;
+import io.probekv.core.txn.lifecycle.ReplySink;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.stripe.EpochSums;
+import io.probekv.protocol.stripe.StripeValue;
+import io.probekv.protocol.stripe.StripedCounter;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the transactions that add stripes to a counter, move their values home, and merge them. Only
+ * a merge blocks adds. A request that fails is dropped, because its sender repeats it.
+ *
+ * <p>A transaction that a participant leaves in doubt would block the counter's reads. So each
+ * first reads its stripes without locks, which proves that every participant has a leader.
+ */
+public final class Restriper {
+  private static final int MAX_QUEUED_REQUESTS = 1024;
+  private static final int MAX_RUNNING_REQUESTS = 4;
+  private static final int MAX_FUNDING_STRIPES = 256;
+  private static final int TIMEOUT_MS = 5000;
+
+  /** The oldest age: a merge must pass the queue of the reads that the stripes slow down. */
+  private static final TxnOptions OPTIONS =
+      new TxnOptions(false, 1, TIMEOUT_MS, StripePlanner.RESTRIPE_LABEL);
+
+  /** One request in progress. */
+  private final class Step {
+    private final Key key;
+    private final int currentCount;
+    private final int targetCount;
+    private final long handle = ++lastHandle;
+
+    Step(CoordinatorMessage.Restripe request) {
+      key = request.key();
+      currentCount = request.currentCount();
+      targetCount = request.targetCount();
+    }
+
+    void start() {
+      if (targetCount > currentCount) {
+        List<Key> stripes = listStripes(currentCount, targetCount);
+        sendRead(new TxnRequest.Get(stripes, TIMEOUT_MS), values -> openStripes(stripes, values));
+      } else if (targetCount == currentCount) {
+        int fundingCount = Math.min(currentCount, MAX_FUNDING_STRIPES);
+        int skippedCount = context.loop().getRandom().nextInt(currentCount - fundingCount + 1);
+        List<Key> stripes = listStripes(skippedCount, skippedCount + fundingCount);
+        sendRead(new TxnRequest.Get(stripes, TIMEOUT_MS), values -> fundHome(stripes, values));
+      } else {
+        sendRead(
+            new TxnRequest.Get(listStripes(targetCount, currentCount), TIMEOUT_MS),
+            unused ->
+                sendRead(
+                    new TxnRequest.Read(handle, OPTIONS, true, List.of(key)), this::lockStripes));
+      }
+    }
+
+    /** A merged stripe keeps its moved sum, which must not change between the read and the put. */
+    private void openStripes(List<Key> stripes, TxnReply.Values unlockedValues) {
+      if (context.canRecordMoves()) {
+        sendRead(
+            new TxnRequest.Read(handle, OPTIONS, true, stripes),
+            values -> addStripes(null, stripes, values));
+      } else {
+        addStripes(OPTIONS, stripes, unlockedValues);
+      }
+    }
+
+    private void addStripes(@Nullable TxnOptions begin, List<Key> stripes, TxnReply.Values values) {
+      List<Write> writes = new ArrayList<>();
+      List<StripeValue> opened = new ArrayList<>();
+      for (int i = 0; i < stripes.size(); i++) {
+        opened.add(emptyStripe(stripes.get(i), parseStripe(values, i), false));
+        writes.add(opened.get(i).toWrite(stripes.get(i)));
+      }
+      StripedCounter added = StripedCounter.of(0, opened);
+      var addition = new Write.AddStripes(key, currentCount, targetCount, 0, added.movedSum());
+      EpochSums sums = added.epochSums();
+      writes.add(0, sums.isEmpty() ? addition : sums.toWrite(addition));
+      commitWrites(begin, writes);
+    }
+
+    private void fundHome(List<Key> stripes, TxnReply.Values values) {
+      List<Write.AddEpochSums> moves = new ArrayList<>();
+      long total = 0;
+      for (int i = 0; i < stripes.size(); i++) {
+        StripeValue stripe = parseStripe(values, i);
+        int lossEpoch = stripe.findLastEpoch();
+        long amount =
+            Math.min(stripe.getUnmovedSum(lossEpoch), StripedCounter.MAX_DELTA_MAGNITUDE - total);
+        if (amount > 0) {
+          EpochSums sums = EpochSums.of(stripes.get(i).getStripeIndex(), lossEpoch, amount);
+          moves.add(sums.createMove(stripes.get(i), amount));
+          total += amount;
+        }
+      }
+      if (total > 0) {
+        EpochSums sums = EpochSums.addAll(moves.stream().map(EpochSums::from).toList());
+        moves.add(sums.createMove(key, total));
+      }
+      boolean recordsMoves = context.canRecordMoves();
+      commitWrites(
+          OPTIONS, moves.stream().<Write>map(move -> recordsMoves ? move : move.asAdd()).toList());
+    }
+
+    private void lockStripes(TxnReply.Values home) {
+      StripedCounter counter =
+          home.getKind(0) == ValueKind.STRIPED
+              ? StripedCounter.decodeValue(Objects.requireNonNull(home.values().get(0)))
+              : null;
+      if (counter == null || counter.stripeCount() <= targetCount) {
+        commitWrites(null, List.of());
+        return;
+      }
+      List<Key> stripes = listStripes(targetCount, counter.stripeCount());
+      sendRead(
+          new TxnRequest.Read(handle, null, true, stripes),
+          values -> mergeStripes(counter, stripes, values));
+    }
+
+    private void mergeStripes(StripedCounter counter, List<Key> stripes, TxnReply.Values values) {
+      List<Write> writes = new ArrayList<>();
+      List<StripeValue> merged = new ArrayList<>();
+      for (int i = 0; i < stripes.size(); i++) {
+        merged.add(parseStripe(values, i));
+        writes.add(emptyStripe(stripes.get(i), merged.get(i), true).toWrite(stripes.get(i)));
+      }
+      writes.add(counter.mergeStripes(merged).toWrite(key));
+      commitWrites(null, writes);
+    }
+
+    private StripeValue emptyStripe(Key stripe, StripeValue value, boolean closesStripe) {
+      return value.moveCredits(stripe.getStripeIndex(), context.canRecordMoves(), closesStripe);
+    }
+
+    /** Lists the stripes that the counter has with {@code toCount}, but not {@code fromCount}. */
+    private List<Key> listStripes(int fromCount, int toCount) {
+      return IntStream.rangeClosed(fromCount + 1, toCount).mapToObj(key::getStripe).toList();
+    }
+
+    private void sendRead(TxnRequest read, Consumer<TxnReply.Values> onValues) {
+      session.accept(
+          read,
+          (requestId, reply) -> {
+            if (reply instanceof TxnReply.Values values) {
+              onValues.accept(values);
+            } else {
+              runningKeys.remove(key);
+            }
+          });
+    }
+
+    private void commitWrites(@Nullable TxnOptions begin, List<Write> writes) {
+      session.accept(
+          new TxnRequest.Commit(handle, begin, writes),
+          (requestId, reply) -> {
+            runningKeys.remove(key);
+            if (reply instanceof Reply.Ok && !writes.isEmpty()) {
+              stepCounter.increment();
+              if (targetCount < currentCount) {
+                mergeCounter.increment();
+              }
+              startNext();
+            }
+          });
+    }
+  }
+
+  private final CoordinatorContext context;
+  private final BiConsumer<TxnRequest, ReplySink> session;
+  private final Counter stepCounter;
+  private final Counter mergeCounter;
+  private final Map<Key, CoordinatorMessage.Restripe> requestsByKey = new LinkedHashMap<>();
+  private final Set<Key> runningKeys = new HashSet<>();
+  private long lastHandle;
+
+  /** {@code session} runs a request, and must access stripes. */
+  public Restriper(CoordinatorContext context, BiConsumer<TxnRequest, ReplySink> session) {
+    this.context = context;
+    this.session = session;
+    stepCounter = context.loop().getMeters().counter("probekv.counters.restripes");
+    mergeCounter = context.loop().getMeters().counter("probekv.counters.merges");
+  }
+
+  public void handleRequest(CoordinatorMessage.Restripe request) {
+    if (!runningKeys.contains(request.key()) && requestsByKey.size() < MAX_QUEUED_REQUESTS) {
+      requestsByKey.put(request.key(), request);
+    }
+    startNext();
+  }
+
+  /** Starts the next request. A tick calls it too, so that a run of refusals cannot recurse. */
+  public void startNext() {
+    if (runningKeys.size() < MAX_RUNNING_REQUESTS && !requestsByKey.isEmpty()) {
+      Key key = requestsByKey.keySet().iterator().next();
+      runningKeys.add(key);
+      new Step(Objects.requireNonNull(requestsByKey.remove(key))).start();
+    }
+  }
+
+  private static StripeValue parseStripe(TxnReply.Values values, int index) {
+    return StripeValue.decodeValue(values.values().get(index));
+  }
+}

@@ -1,0 +1,2 @@
+/** The values of striped counters, and their arithmetic. */
+package io.probekv.protocol.stripe;
