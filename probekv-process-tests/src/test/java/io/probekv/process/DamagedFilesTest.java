@@ -16,7 +16,6 @@ import io.probekv.core.storage.StoreView;
 import io.probekv.core.storage.log.LogSettings;
 import io.probekv.protocol.Key;
 import io.probekv.server.bootstrap.Bootstrapper;
-import io.probekv.server.bootstrap.GrowthRecord;
 import io.probekv.server.bootstrap.JoinSettings;
 import io.probekv.server.loop.ServerLoop;
 import io.probekv.server.storage.DataDirectory;
@@ -244,8 +243,8 @@ final class DamagedFilesTest {
                     server.address(),
                     List.of(cluster.getServer(2).address()),
                     false,
-                    () -> ConnectionOptions.DEFAULT),
-                new GrowthRecord(root.resolve("growth")))) {
+                    false,
+                    () -> ConnectionOptions.DEFAULT))) {
       assertThat(bootstrapper.awaitMembership().isBootstrapping()).isFalse();
       try (ServerStorage storage =
               ServerStorage.open(

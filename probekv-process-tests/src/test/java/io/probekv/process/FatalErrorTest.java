@@ -88,6 +88,7 @@ final class FatalErrorTest {
             trigger.toString()),
         Main.class,
         "server",
+        "--standalone",
         "--zone=a",
         "--loops=1",
         "--listen=" + address,

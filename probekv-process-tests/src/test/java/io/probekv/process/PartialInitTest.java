@@ -27,15 +27,19 @@ final class PartialInitTest {
 
   @Test
   void initOfEachServerAloneFoundsOneCluster() throws IOException {
-    int port = LoopbackPorts.findFreeRange(6);
+    int port = LoopbackPorts.findFreeRange(9);
     String first = "127.0.0.1:" + port;
     String second = "127.0.0.1:" + (port + 3);
+    String third = "127.0.0.1:" + (port + 6);
     try (ExtraServer firstServer = startServer("a", first, second);
-        ExtraServer secondServer = startServer("b", second, "localhost:" + port)) {
-      firstServer.awaitOutput("belongs to no cluster");
-      secondServer.awaitOutput("belongs to no cluster");
+        ExtraServer secondServer = startServer("b", second, third);
+        ExtraServer thirdServer = startServer("c", third, "localhost:" + port)) {
+      for (ExtraServer server : List.of(firstServer, secondServer, thirdServer)) {
+        server.awaitOutput("belongs to no cluster");
+      }
       ClusterMap map = initializeServer(first);
-      assertThat(map.servers()).map(ServerInfo::address).containsExactly(first, second);
+      assertThat(map.servers()).map(ServerInfo::address).containsExactly(first, second, third);
+      assertThat(initializeServer(third).clusterId()).isEqualTo(map.clusterId());
       assertThat(initializeServer(second).clusterId()).isEqualTo(map.clusterId());
     }
   }

@@ -137,6 +137,7 @@ final class ServerIdentityTest {
     try (ExtraServer foreign =
         new ExtraServer(
             directory.resolve("foreign"),
+            "--standalone",
             "--zone=c",
             "--listen=" + third.address(),
             "--sync-counter-dir=" + otherCounters)) {

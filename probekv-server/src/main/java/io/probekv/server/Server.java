@@ -17,9 +17,7 @@ import io.probekv.protocol.cluster.Release;
 import io.probekv.server.bootstrap.AddressMonitor;
 import io.probekv.server.bootstrap.Assignment;
 import io.probekv.server.bootstrap.Bootstrapper;
-import io.probekv.server.bootstrap.GrowthRecord;
 import io.probekv.server.bootstrap.JoinSettings;
-import io.probekv.server.bootstrap.SeedMapFetcher;
 import io.probekv.server.http.HttpEndpoints;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.loop.ServerLoop;
@@ -68,7 +66,6 @@ public final class Server {
   private final ServerSettings settings;
   private final NetworkSettings network;
   private final DataDirectory directory;
-  private final JoinSettings joinSettings;
   private final Bootstrapper bootstrapper;
   private final HealthMonitor monitor;
   private final List<LoopContext> loops;
@@ -102,15 +99,16 @@ public final class Server {
             new BlockedPeers(),
             authenticator);
     ServerStorage.loadNativeLibrary();
-    directory = DataDirectory.open(settings.dataDirectory());
-    joinSettings =
+    JoinSettings joinSettings =
         new JoinSettings(
             settings.zone(),
             settings.advertisedAddress(),
             settings.seeds(),
             settings.allowsNewZone(),
+            settings.isStandalone(),
             authenticator::createConnectionOptions);
-    bootstrapper = new Bootstrapper(directory, joinSettings, GrowthRecord.createDefault());
+    directory = DataDirectory.open(settings.dataDirectory());
+    bootstrapper = new Bootstrapper(directory, joinSettings);
     loops =
         ServerLoop.startLoops(settings.loopCount(), monitor.getMeters()).stream()
             .map(loop -> new LoopContext(loop, authenticator, this::handleAdminRequest))
@@ -127,7 +125,7 @@ public final class Server {
     Listener.bindPort(
         acceptorGroup,
         settings.listenAddress(),
-        channel -> HandshakeHandler.acceptChannel(channel, loops));
+        channel -> HandshakeHandler.acceptChannel(channel, loops, settings.isStandalone()));
     Listener.bindPort(acceptorGroup, settings.getRespAddress(), this::acceptRespChannel);
     Listener.bindPort(
         httpGroup,
@@ -218,7 +216,6 @@ public final class Server {
             });
     // All nodes exist before any starts, and all have started before any loop ends its turn.
     Phaser barrier = new Phaser(loops.size() + 1);
-    SeedMapFetcher seedMapFetcher = new SeedMapFetcher(joinSettings, assignment);
     WarmUp warmUp = new WarmUp();
     for (LoopContext context : loops) {
       ServerLoop loop = context.getLoop();
@@ -228,7 +225,9 @@ public final class Server {
                 new PeerTransport(
                     loop, network, () -> getNode(context).getRouter().getClusterMap());
             loop.attachNetwork(
-                assignment.serverId(), transport::sendMessage, transport::checkUnreachable);
+                assignment.serverId(),
+                settings.isStandalone() ? (serverId, message) -> {} : transport::sendMessage,
+                transport::checkUnreachable);
             loop.attachSlowSenders(transport::isReceivingSlowMessage);
             loop.attachNoticeSender(transport::sendLongTurnNotices);
             Node node =
@@ -241,13 +240,6 @@ public final class Server {
             barrier.arriveAndAwaitAdvance();
             loop.attachReceiver(respPipelines.get(loop.getLoopIndex()).attachNode(node));
             loop.attachPrefetcher(node.getShardHost()::prefetchKeys);
-            node.requireSeeds(seedMapFetcher.getSeeds());
-            node.expectUnknownServers(bootstrapper.isDirectoryCopy());
-            if (bootstrapper.isDirectoryFromBeforeGrowth()) {
-              node.markClusterGrown();
-            }
-            node.expectMapVersion(bootstrapper.getJoinVersion());
-            node.setDivergenceHandler(map -> haltDivergedServer(openedStorage, map));
             node.start();
             if (!assignment.isBootstrapping()) {
               warmUp.watchNode(loop, node);
@@ -265,19 +257,6 @@ public final class Server {
     }
     barrier.arriveAndAwaitAdvance();
     barrier.arriveAndAwaitAdvance();
-    seedMapFetcher.fetchMaps(
-        (seed, map) -> loops.get(0).getLoop().execute(() -> nodes[0].confirmSeed(seed, map)));
-  }
-
-  /** The next start quarantines the state, and recovers from the servers of {@code grownMap}. */
-  private void haltDivergedServer(ServerStorage openedStorage, ClusterMap grownMap) {
-    openedStorage.markDamaged();
-    bootstrapper.saveMap(grownMap);
-    FatalErrors.haltWithReason(
-        "the data directory is from before the cluster grew to "
-            + grownMap.servers().size()
-            + " servers, and may have acknowledged writes that they lack. The next start moves"
-            + " its state to damaged-N, and recovers from them");
   }
 
   private void handOverWork() {

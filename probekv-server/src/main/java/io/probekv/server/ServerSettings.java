@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress for peers and Java clients; RESP and HTTP use the next two ports
  * @param advertisedAddress the {@code host:port} at which others reach {@code listenAddress}
  * @param allowsNewZone whether the server may join with a zone that the cluster does not have
+ * @param isStandalone whether the server is a cluster by itself, and exchanges no peer message
  * @param tlsDirectory the server's credential, or null for no TLS and no authentication
  * @param storageMemoryBytes the memory outside the Java heap for RocksDB
  * @param syncCounterDirectory a memory-backed directory
@@ -25,6 +26,7 @@ public record ServerSettings(
     String advertisedAddress,
     List<String> seeds,
     boolean allowsNewZone,
+    boolean isStandalone,
     @Nullable Path tlsDirectory,
     int loopCount,
     long storageMemoryBytes,

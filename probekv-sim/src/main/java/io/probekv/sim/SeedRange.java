@@ -17,7 +17,7 @@ public enum SeedRange {
   REPEATS(200_000_000_000L, "2*10^11 up to 4*10^11", "Repeated payments with short record TTLs"),
   ACCEPTED_LOSS(500_000_000_000L, "5*10^11 up to 10^12", "An accepted loss of data"),
   EARLY_RELEASE(1_000_000_000_000L, "from 10^12, of either sign", "Chains of early lock release"),
-  RAFT_MOVES(-1, "raft: negative", "Long absences during growth, splits and moves"),
+  RAFT_MOVES(-1, "raft: negative", "Long absences during splits and moves"),
   RAFT_POWER_LOSS(10_000, "raft: from 10000", "All servers lose power at once"),
   RAFT_IDENTITY_FAULTS(20_000, "raft: from 20000", "Duplicate processes"),
   RAFT_QUORUM_LOSS(20_001, "raft: from 20000, 1 modulo 4", "A quorum loses its disks");

@@ -4,6 +4,7 @@ import io.probekv.cli.common.ServerReplies;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.internal.Conversions;
 import io.probekv.core.placement.map.InitialMap;
+import io.probekv.core.placement.map.MembershipRules;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
@@ -249,6 +250,10 @@ public final class ClusterInitializer {
       if (!advertisedAddresses.add(server.address())) {
         throw new IllegalArgumentException(
             "more than one listed server advertises the address " + server.address());
+      }
+      String error = MembershipRules.checkFounder(identities.size(), server.isStandalone());
+      if (error != null) {
+        throw new IllegalArgumentException("cannot initialize " + server.address() + ": " + error);
       }
       servers.add(new ServerInfo(servers.size() + 1, server.zone(), server.address()));
       nonces.add(server.nonce());

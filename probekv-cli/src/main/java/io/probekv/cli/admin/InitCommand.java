@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "init",
     description =
-        "Initialize a cluster on running, empty servers. List all of them in --connect. Safe to repeat.")
+        "Initialize a cluster on three or more running, empty servers, or on one --standalone server. List all of them in --connect. Safe to repeat.")
 public final class InitCommand implements Callable<Integer> {
   private static final long POLL_INTERVAL_MS = 100;
 
@@ -65,7 +65,9 @@ public final class InitCommand implements Callable<Integer> {
         map.servers().size(),
         zoneCount,
         map.shards().size());
-    if (zoneCount < ClusterMap.REPLICATION_FACTOR) {
+    if (map.servers().size() == 1) {
+      System.out.println("A standalone server has no replicas, so take backups.");
+    } else if (zoneCount < ClusterMap.REPLICATION_FACTOR) {
       System.out.println(
           "With fewer than 3 zones, the loss of one zone can make shards unavailable.");
     } else if (zoneCount > ClusterMap.REPLICATION_FACTOR) {

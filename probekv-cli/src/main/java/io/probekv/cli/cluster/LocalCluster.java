@@ -88,6 +88,10 @@ public final class LocalCluster implements AutoCloseable {
 
   private static LocalCluster openOrCreate(
       Path directory, ClusterSettings settings, Lifetime lifetime) throws IOException {
+    if (settings.serverCount() == 2 && !existsIn(directory)) {
+      throw new IllegalArgumentException(
+          "--servers must be 1 for a standalone server, or at least 3 for a replicated cluster, not 2");
+    }
     Files.createDirectories(directory);
     ClusterFile file =
         existsIn(directory)

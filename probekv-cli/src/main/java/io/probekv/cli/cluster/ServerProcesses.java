@@ -48,6 +48,9 @@ final class ServerProcesses {
             "--zone-rtt-ms=" + settings.zoneRttMs(),
             "--blocked-peers-file=" + server.getBlockedPeersFile(),
             "--seeds=" + seeds));
+    if (settings.serverCount() == 1) {
+      command.add("--standalone");
+    }
     if (!detached) {
       command.add("--exit-with-pid=" + ProcessHandle.current().pid());
     }

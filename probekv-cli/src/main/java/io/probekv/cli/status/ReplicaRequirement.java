@@ -1,5 +1,6 @@
 package io.probekv.cli.status;
 
+import io.probekv.core.placement.map.MembershipRules;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import java.util.ArrayList;
@@ -28,7 +29,13 @@ final class ReplicaRequirement {
   List<String> listViolations(List<Integer> voters) {
     List<String> violations = new ArrayList<>();
     if (voters.size() < voterCount) {
-      violations.add("has " + voters.size() + " of " + voterCount + " replicas");
+      violations.add(
+          "has "
+              + voters.size()
+              + " of "
+              + voterCount
+              + " replicas, and gains no more; "
+              + MembershipRules.MIGRATION_ADVICE);
     }
     // During a move, the fourth voter shares the zone of the one that it replaces.
     int surplusCount = Math.max(0, voters.size() - ClusterMap.REPLICATION_FACTOR);

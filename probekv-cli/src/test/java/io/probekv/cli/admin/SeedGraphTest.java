@@ -28,7 +28,7 @@ class SeedGraphTest {
   }
 
   private static ClusterReply.Unassigned createServer(String address, String... seeds) {
-    return new ClusterReply.Unassigned("zone", address, address.hashCode(), List.of(seeds));
+    return new ClusterReply.Unassigned("zone", address, address.hashCode(), List.of(seeds), false);
   }
 
   private static String findArbiter(ClusterReply.Unassigned... servers) {

@@ -171,36 +171,6 @@ public final class Node {
     }
   }
 
-  /** See {@link Placement#requireSeeds}. Call it before {@link #start}. */
-  public void requireSeeds(List<String> seeds) {
-    placement.requireSeeds(seeds);
-  }
-
-  /** See {@link Placement#expectUnknownServers}. */
-  public void expectUnknownServers(boolean isDirectoryCopy) {
-    placement.expectUnknownServers(isDirectoryCopy);
-  }
-
-  /** See {@link Placement#markClusterGrown}. */
-  public void markClusterGrown() {
-    placement.markClusterGrown();
-  }
-
-  /** See {@link Placement#expectMapVersion}. */
-  public void expectMapVersion(long version) {
-    placement.expectMapVersion(version);
-  }
-
-  /** See {@link Placement#setDivergenceHandler}. */
-  public void setDivergenceHandler(Consumer<ClusterMap> handler) {
-    placement.setDivergenceHandler(handler);
-  }
-
-  /** See {@link Placement#confirmSeed}. */
-  public void confirmSeed(String seed, ClusterMap seedMap) {
-    placement.confirmSeed(seed, seedMap);
-  }
-
   /** Returns whether this server is a member of {@code group}, and this loop hosts it. */
   public boolean isAssignedGroup(ShardInfo group) {
     return placement.isAssignedGroup(group);
@@ -248,9 +218,7 @@ public final class Node {
 
   /** Handles a message whose routing key selects this loop. */
   public void handleMessage(int from, PeerMessage message) {
-    if (!placement.checkSender(from, message)) {
-      return;
-    }
+    placement.recordSender(from);
     if (message instanceof ShardMessage toShard) {
       if (!clock.isSet()) {
         clock.deferDelivery(

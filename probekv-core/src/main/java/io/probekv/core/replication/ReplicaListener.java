@@ -45,26 +45,6 @@ public interface ReplicaListener {
     return List.of();
   }
 
-  /** Returns whether a map of one server may be from before a growth. This call comes at once. */
-  default boolean isAwaitingUnknownServers() {
-    return false;
-  }
-
-  /** Returns whether the cluster provably has other servers, although the map has only this one. */
-  default boolean isMapFromBeforeGrowth() {
-    return false;
-  }
-
-  /** Returns whether a server has provably joined after this server's map. */
-  default boolean isMapFromBeforeJoin() {
-    return false;
-  }
-
-  /** Returns the seeds whose maps may list further servers. This call comes at once. */
-  default List<String> listUnconfirmedSeeds() {
-    return List.of();
-  }
-
   /** Returns null if the map lacks {@code groupId}. This call comes at once. */
   default @Nullable EmptyGroup createEmptyGroup(int groupId) {
     return null;
@@ -72,11 +52,6 @@ public interface ReplicaListener {
 
   /** Fetches the map of {@code serverId}, and merges it into this server's. */
   default void mergeMapOf(int serverId) {}
-
-  /** Returns whether this process has merged a map of {@code serverId}. This call comes at once. */
-  default boolean hasMergedMapOf(int serverId) {
-    return true;
-  }
 
   /** The local replica was replaced by a tombstone. */
   default void onReplicaRemoved(int groupId) {}

@@ -3,7 +3,9 @@ package io.probekv.protocol.client;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.feed.FeedReply;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
 
@@ -19,7 +21,12 @@ public sealed interface ClusterReply extends Reply {
    * @param unconfirmedSeeds the server's seeds, which may belong to a cluster
    */
   @Tag(33)
-  record Unassigned(String zone, String address, @Fixed long nonce, List<String> unconfirmedSeeds)
+  record Unassigned(
+      String zone,
+      String address,
+      @Fixed long nonce,
+      List<String> unconfirmedSeeds,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean isStandalone)
       implements ClusterReply {}
 
   /**

@@ -28,6 +28,11 @@ public record ShardInfo(
   }
 
   /** Returns whether {@code serverId} is a voter or a learner. */
+  /** Returns false for a group of one or two voters, whose membership never changes. */
+  public boolean isFullyReplicated() {
+    return replicas.size() >= ClusterMap.REPLICATION_FACTOR;
+  }
+
   public boolean hasMember(int serverId) {
     return replicas.contains(serverId) || learners.contains(serverId);
   }

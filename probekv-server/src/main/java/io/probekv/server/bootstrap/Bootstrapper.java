@@ -67,10 +67,6 @@ public final class Bootstrapper implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("probekv-bootstrap", true));
   private final boolean hasSavedMembership;
-  private final boolean isDirectoryFromBeforeGrowth;
-  private final long joinVersion;
-  private final CopyMarker copyMarker;
-  private final GrowthRecord growthRecord;
 
   /** What the files hold, or will hold once a failed write has been repeated. */
   private volatile @Nullable MembershipFile latestFile;
@@ -79,8 +75,7 @@ public final class Bootstrapper implements AutoCloseable {
   private int copyVersion;
 
   /** Reads the saved identity, if any. */
-  public Bootstrapper(DataDirectory directory, JoinSettings settings, GrowthRecord growthRecord)
-      throws IOException {
+  public Bootstrapper(DataDirectory directory, JoinSettings settings) throws IOException {
     String zone = settings.zone();
     String address = settings.address();
     String error = MembershipRules.checkServer(zone, address);
@@ -93,18 +88,6 @@ public final class Bootstrapper implements AutoCloseable {
     seedPoller = new SeedPoller(settings, nonce, storedIdentity);
     MembershipFile saved = MembershipFile.readFrom(directory.getPath());
     hasSavedMembership = saved != null;
-    this.growthRecord = growthRecord;
-    isDirectoryFromBeforeGrowth =
-        saved != null
-            && saved.map().servers().size() == 1
-            && growthRecord.hasGrown(saved.map().clusterId());
-    joinVersion = saved == null ? 0 : growthRecord.readJoinVersion(saved.map().clusterId());
-    if (saved != null && (isDirectoryFromBeforeGrowth || saved.map().version() < joinVersion)) {
-      LOG.warn(
-          "The data directory is from before the cluster grew, according to the growth record {}",
-          Printable.escapeText(growthRecord.resolveFile(saved.map().clusterId()).toString()));
-    }
-    copyMarker = new CopyMarker(directory.getPath(), saved, isDirectoryFromBeforeGrowth);
     if (saved != null) {
       ServerInfo server = saved.server();
       if (!server.zone().equals(zone) || !server.address().equals(address)) {
@@ -121,24 +104,30 @@ public final class Bootstrapper implements AutoCloseable {
                 + " and address "
                 + address);
       }
+      requireMatchingMode(saved.map());
       directory.checkSavedIdentity(saved.getIdentity());
       membership.complete(saved.requireSupportedVersion(directory.getPath(), settings));
     }
   }
 
-  /** Returns whether the directory is a copy of that of a cluster's only server. */
-  public boolean isDirectoryCopy() {
-    return copyMarker.isCopy();
-  }
-
-  /** Returns whether the {@link GrowthRecord} proves that the directory is such a copy. */
-  public boolean isDirectoryFromBeforeGrowth() {
-    return isDirectoryFromBeforeGrowth;
-  }
-
-  /** Returns {@link GrowthRecord#readJoinVersion} as of the start. */
-  public long getJoinVersion() {
-    return joinVersion;
+  /**
+   * A sole voter cannot tell its own directory from an image that predates its cluster's growth, so
+   * it runs only on a server that has no peers.
+   */
+  private void requireMatchingMode(ClusterMap map) {
+    int serverCount = map.servers().size();
+    if (settings.isStandalone() && serverCount > 1) {
+      throw new IllegalArgumentException(
+          "%s belongs to a cluster of %d servers; start this server without --standalone"
+              .formatted(directory.getPath(), serverCount));
+    }
+    if (!settings.isStandalone() && serverCount == 1) {
+      throw new IllegalArgumentException(
+          directory.getPath()
+              + " belongs to a cluster of one server. If that cluster has never had another"
+              + " server, add --standalone. Otherwise the directory is an old copy: start on an"
+              + " empty one, with --seeds that name another member");
+    }
   }
 
   public boolean hasSavedMembership() {
@@ -171,13 +160,18 @@ public final class Bootstrapper implements AutoCloseable {
     }
     if (!isAssigned()) {
       return new ClusterReply.Unassigned(
-          settings.zone(), settings.address(), nonce, settings.seeds());
+          settings.zone(), settings.address(), nonce, settings.seeds(), settings.isStandalone());
     }
     return new ClusterReply.Assigned(membership.join().plan(), nonce);
   }
 
   private @Nullable String findConflict(ClusterRequest.Initialize initialize) {
     String conflict = seedPoller.findClusterConflict(initialize.plan().map());
+    if (conflict == null) {
+      conflict =
+          MembershipRules.checkFounder(
+              initialize.plan().map().servers().size(), settings.isStandalone());
+    }
     return conflict != null
         ? conflict
         : Release.getCurrent().checkVersion(initialize.clusterVersion());
@@ -203,7 +197,7 @@ public final class Bootstrapper implements AutoCloseable {
    * replace. Call it after the server listens. Silence is no error: fencing keeps that case safe.
    */
   public void checkAdvertisedAddress() throws IOException {
-    if (hasSavedMembership && membership.join().map().servers().size() == 1) {
+    if (hasSavedMembership && settings.isStandalone()) {
       return;
     }
     if (findAddressOwner() == AddressOwner.OTHER_PROCESS) {
@@ -244,11 +238,11 @@ public final class Bootstrapper implements AutoCloseable {
   public Assignment awaitMembership() throws IOException {
     if (!membership.isDone()) {
       LOG.info(
-          "{}. Waiting for 'probekv init' or for one of {} seeds",
+          "{}. Waiting for 'probekv init'{}",
           storedIdentity == null
               ? "This server belongs to no cluster"
               : "The map of " + storedIdentity + " is missing or damaged",
-          settings.seeds().size());
+          settings.isStandalone() ? "" : " or for one of " + settings.seeds().size() + " seeds");
       executor.execute(this::pollSeeds);
     }
     MembershipFile file;
@@ -263,6 +257,7 @@ public final class Bootstrapper implements AutoCloseable {
           e);
     }
     if (!hasSavedMembership) {
+      requireMatchingMode(file.map());
       directory.acceptAssignedIdentity(file.getIdentity());
     }
     MembershipFile.quarantineDamagedFiles(directory.getPath());
@@ -295,13 +290,14 @@ public final class Bootstrapper implements AutoCloseable {
   }
 
   /**
-   * Saves {@code map} within about a second, without blocking. If it has a new server, blocks until
-   * it is durable: after a power loss, the placement group may wait for that server, whose join
-   * only a saved map can then answer.
+   * Saves {@code map} within about a second, without blocking. On a member of the placement group,
+   * a map with a new server blocks until it is durable: after a power loss, that group may wait for
+   * the new server, whose join only a saved map can then answer.
    */
   public void saveMap(ClusterMap map) {
     unsavedMap.set(map);
-    if (map.hasServerOutside(getLatestFile().map())) {
+    MembershipFile saved = getLatestFile();
+    if (map.placementGroup().hasMember(saved.server().id()) && map.hasServerOutside(saved.map())) {
       savePendingMap();
     }
   }
@@ -324,12 +320,9 @@ public final class Bootstrapper implements AutoCloseable {
         new MembershipFile(
             clusterVersion, membership.join().server(), map, membership.join().plan());
     try {
-      file.withMarkerTime(copyMarker.updateFile(map))
-          .writeTo(directory.getPath(), copyVersion != clusterVersion);
+      file.writeTo(directory.getPath(), copyVersion != clusterVersion);
       copyVersion = clusterVersion;
       hasSaveFailed = false;
-      // A record that preceded the map could make the current directory seem old.
-      updateGrowthRecord(file);
     } catch (IOException e) {
       // A full disk must not stop the server; the next interval tries again.
       unsavedMap.compareAndSet(null, file.map());
@@ -339,18 +332,6 @@ public final class Bootstrapper implements AutoCloseable {
       hasSaveFailed = true;
     }
     latestFile = file;
-  }
-
-  /** A copy that has elected a leader, after {@code trust-disk}, is the whole cluster again. */
-  private void updateGrowthRecord(MembershipFile file) {
-    ClusterMap firstMap = file.plan().map();
-    boolean isSoleFounder =
-        firstMap.servers().size() == 1 && firstMap.findServer(file.server().id()) != null;
-    boolean hasGrown = file.map().servers().size() > 1;
-    if (isSoleFounder && (hasGrown || copyMarker.isValid())) {
-      boolean hasJoiner = hasGrown && file.map().hasServerOutside(getLatestFile().map());
-      growthRecord.saveState(firstMap.clusterId(), hasGrown, hasJoiner ? file.map().version() : 0);
-    }
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
  * @param address the advertised address
  * @param seeds the other servers through which it joins; its own address is dropped
  * @param allowsNewZone whether it may add a zone to a cluster that already has one for each replica
+ * @param isStandalone whether it is its cluster's only server for good
  * @param options for each new connection, because the credentials can change
  */
 public record JoinSettings(
@@ -17,6 +18,7 @@ public record JoinSettings(
     String address,
     List<String> seeds,
     boolean allowsNewZone,
+    boolean isStandalone,
     Supplier<ConnectionOptions> options) {
   public JoinSettings {
     seeds = seeds.stream().filter(seed -> !seed.equals(address)).toList();

@@ -29,18 +29,12 @@ import org.slf4j.LoggerFactory;
 /**
  * The file {@code membership}: the server's identity and its last saved map, so that a restart
  * needs no other server. It holds the 4-byte cluster version, a CRC-32C, and the other components.
- *
- * @param markerTimeNanos the change time of the {@link CopyMarker}, or 0 without one
  */
-record MembershipFile(
-    int clusterVersion,
-    ServerInfo server,
-    ClusterMap map,
-    BootstrapPlan plan,
-    long markerTimeNanos) {
+record MembershipFile(int clusterVersion, ServerInfo server, ClusterMap map, BootstrapPlan plan) {
   /**
    * {@code writerVersion} is never 0, so the body always has the envelope of additions. Builds
-   * before 1.0.0 cannot decode that, and so refuse the directory at any cluster version.
+   * before 1.0.0 cannot decode that, and so refuse the directory at any cluster version. Only
+   * release 1.1.0 uses {@code markerTimeNanos}.
    */
   private record Body(
       ServerInfo server,
@@ -59,10 +53,6 @@ record MembershipFile(
   private static final Codec<Body> CODEC = Codec.of(Body.class);
   private static final Logger LOG = LoggerFactory.getLogger(MembershipFile.class);
 
-  MembershipFile(int clusterVersion, ServerInfo server, ClusterMap map, BootstrapPlan plan) {
-    this(clusterVersion, server, map, plan, 0);
-  }
-
   /**
    * Returns this file, with a later version if this release needs one and a member reports it. The
    * server may have stopped before it learned of a finalization. Throws if none is supported.
@@ -74,7 +64,7 @@ record MembershipFile(
             ? fetchClusterVersion(settings)
             : clusterVersion;
     checkVersion(dataDirectory, version);
-    return new MembershipFile(version, server, map, plan, markerTimeNanos);
+    return new MembershipFile(version, server, map, plan);
   }
 
   private int fetchClusterVersion(JoinSettings settings) {
@@ -127,10 +117,6 @@ record MembershipFile(
     }
   }
 
-  MembershipFile withMarkerTime(long timeNanos) {
-    return new MembershipFile(clusterVersion, server, map, plan, timeNanos);
-  }
-
   ServerIdentity getIdentity() {
     return new ServerIdentity(map.clusterId(), server.id());
   }
@@ -150,15 +136,13 @@ record MembershipFile(
       checkVersion(path.resolveSibling(""), clusterVersion);
     }
     Body body = CODEC.decode(Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length));
-    return new MembershipFile(
-        clusterVersion, body.server(), body.map(), body.plan(), body.markerTimeNanos());
+    return new MembershipFile(clusterVersion, body.server(), body.map(), body.plan());
   }
 
   /** Replaces the file atomically and durably. */
   void writeTo(Path dataDirectory, boolean includesCopy) throws IOException {
     byte[] body =
-        CODEC.encode(
-            new Body(server, map, plan, ClusterVersions.getNewestSupported(), markerTimeNanos));
+        CODEC.encode(new Body(server, map, plan, ClusterVersions.getNewestSupported(), 0));
     ByteBuffer buffer =
         ByteBuffer.allocate(HEADER_BYTES + body.length).putInt(clusterVersion).putInt(0).put(body);
     buffer.putInt(Integer.BYTES, computeChecksum(buffer.array()));

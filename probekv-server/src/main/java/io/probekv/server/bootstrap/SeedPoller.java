@@ -1,5 +1,6 @@
 package io.probekv.server.bootstrap;
 
+import io.probekv.core.placement.map.MembershipRules;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.ClusterReply;
@@ -97,6 +98,7 @@ final class SeedPoller {
     if (isPlanned) {
       return MembershipFile.findInPlan(clusterVersion, plan, settings);
     }
+    checkGrowth(map);
     checkZone(map);
     ClusterReply.Joined joined =
         connection.call(
@@ -107,6 +109,14 @@ final class SeedPoller {
         new ServerInfo(joined.serverId(), settings.zone(), settings.address()),
         joined.map(),
         plan);
+  }
+
+  /** A leader of an earlier release would accept the join. */
+  private void checkGrowth(ClusterMap map) {
+    String error = MembershipRules.checkGrowth(map);
+    if (error != null && map.findServerByAddress(settings.address()) == null) {
+      throw new IllegalStateException(error);
+    }
   }
 
   private void checkZone(ClusterMap map) {

@@ -78,6 +78,12 @@ public final class ServerCommand implements Callable<Integer> {
   boolean allowsNewZone;
 
   @Option(
+      names = "--standalone",
+      description =
+          "Be a cluster of one server, without replicas, that never grows. Needed at every start.")
+  boolean isStandalone;
+
+  @Option(
       names = "--sync-counter-dir",
       paramLabel = "DIR",
       description = "A tmpfs directory that outlives the process; by default /dev/shm.")
@@ -205,6 +211,12 @@ public final class ServerCommand implements Callable<Integer> {
     List<String> seedAddresses = seeds.stream().map(String::strip).toList();
     Stream.concat(Stream.of(advertisedAddress), seedAddresses.stream())
         .forEach(Addresses::parseAddress);
+    if (isStandalone && !seedAddresses.stream().allMatch(advertisedAddress::equals)) {
+      throw new IllegalArgumentException(
+          "a --standalone server has no peers, but --seeds names "
+              + seedAddresses
+              + "; remove one of the two options");
+    }
     return new ServerSettings(
         Objects.requireNonNull(dataDirectory),
         zone,
@@ -212,6 +224,7 @@ public final class ServerCommand implements Callable<Integer> {
         advertisedAddress,
         seedAddresses,
         allowsNewZone,
+        isStandalone,
         tlsDirectory,
         loopCount,
         (long) storageMemoryMb << 20,

@@ -27,6 +27,7 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
   private static final long TIMEOUT_SECONDS = 10;
   private final Channel channel;
   private final List<LoopContext> loops;
+  private final boolean isStandalone;
 
   /** Frames that were read together with the handshake. */
   private final List<Object> earlyFrames = new ArrayList<>();
@@ -34,7 +35,8 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
   private final Future<?> timeout;
   private boolean hasHandshake;
 
-  private HandshakeHandler(Channel channel, List<LoopContext> loops) {
+  private HandshakeHandler(Channel channel, List<LoopContext> loops, boolean isStandalone) {
+    this.isStandalone = isStandalone;
     this.channel = channel;
     this.loops = loops;
     timeout =
@@ -43,14 +45,14 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
             .schedule(() -> ChannelErrors.closeChannel(channel), TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
-  public static void acceptChannel(Channel channel, List<LoopContext> loops) {
+  public static void acceptChannel(Channel channel, List<LoopContext> loops, boolean isStandalone) {
     loops.get(0).getAuthenticator().secureChannel(channel);
     channel
         .pipeline()
         .addLast(
             new InputCounter(),
             new FrameDecoder(Handshake.MAX_FRAME_BYTES),
-            new HandshakeHandler(channel, loops));
+            new HandshakeHandler(channel, loops, isStandalone));
     channel.config().setAutoRead(true);
   }
 
@@ -93,6 +95,15 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
     LoopContext.Member member = target.findMember();
     if (target.getAuthenticator().findRole(channel) != Role.SERVER) {
       ChannelErrors.closeWithWarning(channel, "a peer needs a server certificate");
+    } else if (isStandalone) {
+      ChannelErrors.closeWithWarning(
+          channel,
+          "server "
+              + peer.serverId()
+              + " of cluster "
+              + ClusterMap.formatClusterId(peer.clusterId())
+              + " has a member at this address, but this server is --standalone. If it runs on an"
+              + " old copy of that member's directory, stop it: its clients get old values");
     } else if (member == null) {
       ChannelErrors.closeChannel(channel);
     } else if (peer.clusterId() != member.clusterId()

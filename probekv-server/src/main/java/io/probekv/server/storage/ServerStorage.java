@@ -163,15 +163,6 @@ public final class ServerStorage implements Closeable {
     return driver.isDiskFull();
   }
 
-  /** Makes the next start quarantine the state. */
-  public void markDamaged() {
-    try {
-      state.markDamaged();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
   /** Returns whether this start quarantined damaged storage. */
   public boolean wasDamaged() {
     return damaged;

@@ -14,23 +14,24 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.MapDelta;
 import io.probekv.protocol.cluster.Release;
 import io.probekv.protocol.cluster.ServerInfo;
-import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.server.storage.DataDirectory;
 import io.probekv.server.storage.ServerIdentity;
 import io.probekv.transport.ConnectionOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BootstrapperTest {
   private static final ServerInfo SERVER = new ServerInfo(1, "a", "127.0.0.1:7400");
 
   @TempDir Path directory;
-  @TempDir Path stateDirectory;
   private DataDirectory dataDirectory;
 
   @org.junit.jupiter.api.BeforeEach
@@ -44,10 +45,19 @@ class BootstrapperTest {
   }
 
   private Bootstrapper createBootstrapper(String zone) throws IOException {
+    return createBootstrapper(zone, true);
+  }
+
+  private Bootstrapper createBootstrapper(String zone, boolean isStandalone) throws IOException {
     return new Bootstrapper(
         dataDirectory,
-        new JoinSettings(zone, SERVER.address(), List.of(), false, () -> ConnectionOptions.DEFAULT),
-        new GrowthRecord(stateDirectory));
+        new JoinSettings(
+            zone,
+            SERVER.address(),
+            List.of(),
+            false,
+            isStandalone,
+            () -> ConnectionOptions.DEFAULT));
   }
 
   private ClusterRequest.Initialize initializeCluster() throws IOException {
@@ -150,92 +160,79 @@ class BootstrapperTest {
     }
   }
 
-  @Test
-  void copiedDirectoryIsDetectedUntilItHasElectedALeader() throws IOException {
-    ClusterMap map = initializeCluster().plan().map();
-    assertThat(restartAndSave(map)).isFalse();
-    Path marker = directory.resolve("copy-marker");
-    Object originalTime = Files.getAttribute(marker, "unix:ctime");
-    Path original = Files.move(marker, directory.resolve("original"));
-    // The file system's clock advances in ticks.
-    do {
-      Files.copy(
-          original,
-          marker,
-          StandardCopyOption.COPY_ATTRIBUTES,
-          StandardCopyOption.REPLACE_EXISTING);
-    } while (Files.getAttribute(marker, "unix:ctime").equals(originalTime));
-
-    assertThat(restartAndSave(map)).isTrue();
-    ShardInfo elected = new ShardInfo(0, 0, 0, List.of(1), 1, List.of(), 1, 9);
-    assertThat(restartAndSave(map.mergeGroups(List.of(elected)))).isTrue();
-    assertThat(restartAndSave(map)).isFalse();
-  }
-
-  @Test
-  void mapWithANewServerIsSavedBeforeTheCallReturns() throws IOException {
-    ClusterMap map = addServer(initializeCluster().plan().map());
-    try (Bootstrapper bootstrapper = createBootstrapper("a")) {
-      bootstrapper.awaitMembership();
-      bootstrapper.saveMap(map);
-      assertThat(MembershipFile.readFrom(directory).map()).isEqualTo(map);
+  @ParameterizedTest
+  @CsvSource({
+    "1, false, restart it with --standalone",
+    "2, false, needs at least 3 servers",
+    "2, true, restart it without --standalone",
+    "3, true, restart it without --standalone"
+  })
+  void initWithAServerCountThatTheModeExcludesLeavesTheServerUnassigned(
+      int serverCount, boolean isStandalone, String expectedError) throws IOException {
+    BootstrapPlan plan = new BootstrapPlan(createMap(serverCount), List.of(1L));
+    try (Bootstrapper bootstrapper = createBootstrapper("a", isStandalone)) {
+      Reply reply =
+          bootstrapper.handleRequest(
+              new ClusterRequest.Initialize(plan, Release.getCurrent().newestVersion()));
+      assertThat(((Reply.Failure) reply).message()).contains(expectedError);
+      assertThat(bootstrapper.handleRequest(new ClusterRequest.GetIdentity()))
+          .isInstanceOf(ClusterReply.Unassigned.class);
     }
   }
 
-  /** Release 1.0.0 saved no marker time, so its copy is like an image of the volume. */
-  @Test
-  void directoryFromBeforeTheGrowthIsACopyUntilItHasElectedALeader() throws IOException {
-    ClusterMap map = initializeCluster().plan().map();
-    MembershipFile oldFile = MembershipFile.readFrom(directory).withMarkerTime(0);
-    restartAndSave(addServer(map));
-    assertThat(restartAndSave(addServer(map))).isFalse();
-    oldFile.writeTo(directory, true);
+  @ParameterizedTest
+  @CsvSource({"1, add --standalone", "2, without --standalone", "3, without --standalone"})
+  void directoryOpensOnlyInTheModeOfItsServerCount(int serverCount, String expectedError)
+      throws IOException {
+    ClusterMap map = createMap(serverCount);
+    saveMembership(map);
+    byte[] savedBytes = Files.readAllBytes(directory.resolve("membership"));
 
-    assertThat(restartAndSave(map)).isTrue();
-    ShardInfo elected = new ShardInfo(0, 0, 0, List.of(1), 1, List.of(), 1, 9);
-    assertThat(restartAndSave(map.mergeGroups(List.of(elected)))).isTrue();
-    assertThat(restartAndSave(map)).isFalse();
-    assertThat(stateDirectory).isEmptyDirectory();
+    assertThatThrownBy(() -> createBootstrapper("a", serverCount != 1))
+        .hasMessageContaining(expectedError);
+
+    assertThat(directory.resolve("membership")).hasBinaryContent(savedBytes);
+    try (Bootstrapper bootstrapper = createBootstrapper("a", serverCount == 1)) {
+      assertThat(bootstrapper.awaitMembership().map()).isEqualTo(map);
+    }
   }
 
-  @Test
-  void versionOfTheLatestJoinOutlivesAnImageFromDuringTheGrowth() throws IOException {
-    ClusterMap map = addServer(initializeCluster().plan().map());
-    restartAndSave(map);
-    MembershipFile oldFile = MembershipFile.readFrom(directory);
-    ServerInfo third = new ServerInfo(3, "c", "127.0.0.1:7402");
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyAPlacementMemberSavesANewServerBeforeTheCallReturns(boolean isPlacementMember)
+      throws IOException {
+    ClusterMap initial = createMap(4);
+    ClusterMap map =
+        new ClusterMap(
+            7, 1, initial.servers(), initial.shards(), List.of(isPlacementMember ? 1 : 4, 2, 3));
     ClusterMap grownMap =
-        map.applyDeltas(List.of(new MapDelta(4, List.of(third), List.of(), List.of())));
-    restartAndSave(grownMap);
-    restartAndSave(grownMap.withVersion(5));
-    oldFile.writeTo(directory, true);
-    restartAndSave(map);
-
-    try (Bootstrapper bootstrapper = createBootstrapper("a")) {
-      assertThat(bootstrapper.getJoinVersion()).isEqualTo(4);
-    }
-  }
-
-  @Test
-  void clusterGrowsWithoutAWritableStateDirectory() throws IOException {
-    stateDirectory = Files.createFile(stateDirectory.resolve("file"));
-    ClusterMap map = addServer(initializeCluster().plan().map());
-    restartAndSave(map);
-    assertThat(MembershipFile.readFrom(directory).map()).isEqualTo(map);
-  }
-
-  private static ClusterMap addServer(ClusterMap map) {
-    List<ServerInfo> servers = List.of(SERVER, new ServerInfo(2, "b", "127.0.0.1:7401"));
-    return new ClusterMap(7, 3, servers, map.shards(), map.placementGroup());
-  }
-
-  /** Returns whether the start found a copy. */
-  private boolean restartAndSave(ClusterMap map) throws IOException {
-    try (Bootstrapper bootstrapper = createBootstrapper("a")) {
+        new ClusterMap(7, 2, createMap(5).servers(), map.shards(), map.placementGroup());
+    saveMembership(map);
+    try (Bootstrapper bootstrapper = createBootstrapper("a", false)) {
       bootstrapper.awaitMembership();
-      bootstrapper.saveMap(map);
-      return bootstrapper.isDirectoryCopy();
+      // The periodic save needs this monitor.
+      synchronized (bootstrapper) {
+        bootstrapper.saveMap(grownMap);
+        assertThat(MembershipFile.readFrom(directory).map())
+            .isEqualTo(isPlacementMember ? grownMap : map);
+      }
     }
+    assertThat(MembershipFile.readFrom(directory).map()).isEqualTo(grownMap);
+  }
+
+  private static ClusterMap createMap(int serverCount) {
+    return InitialMap.build(
+        7,
+        IntStream.range(0, serverCount)
+            .mapToObj(index -> new ServerInfo(index + 1, "a", "127.0.0.1:" + (7400 + index)))
+            .toList(),
+        2);
+  }
+
+  private void saveMembership(ClusterMap map) throws IOException {
+    new MembershipFile(
+            Release.getCurrent().newestVersion(), SERVER, map, new BootstrapPlan(map, List.of()))
+        .writeTo(directory, true);
   }
 
   @Test

@@ -77,15 +77,24 @@ public final class SimCluster {
 
   /** Initializes a cluster that stays at {@code clusterVersion} until an upgrade is finalized. */
   public SimCluster(Simulator simulator, Settings settings, int clusterVersion) {
+    this(
+        simulator,
+        settings,
+        clusterVersion,
+        InitialMap.build(
+            simulator.getRandom().nextLong(),
+            listMembers(settings.serverCount()),
+            settings.shardCount()));
+  }
+
+  /** Initializes the servers and groups of {@code map}, which {@code init} need not allow. */
+  public SimCluster(Simulator simulator, Settings settings, int clusterVersion, ClusterMap map) {
     this.simulator = simulator;
     this.settings = settings;
     this.network = new SimNetwork(simulator);
     network.addFilter(raftInvariants);
     network.addFilter(this::requireNoDiscardedState);
-    List<ServerInfo> members = listMembers(settings.serverCount());
-    ClusterMap map =
-        InitialMap.build(simulator.getRandom().nextLong(), members, settings.shardCount());
-    for (ServerInfo member : members) {
+    for (ServerInfo member : map.servers()) {
       SimServer server = createServer(member, map);
       server.setSavedClusterVersion(clusterVersion);
       server.startProcess(true);

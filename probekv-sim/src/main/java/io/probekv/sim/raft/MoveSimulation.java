@@ -16,10 +16,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /**
- * One seeded run in which groups grow, split and move continuously under a {@link QuorumInvariant}.
+ * One seeded run in which groups split and move continuously under a {@link QuorumInvariant}.
  * Servers miss many of those changes, and crash during snapshots and during their starts.
  */
 final class MoveSimulation {
@@ -49,15 +48,13 @@ final class MoveSimulation {
 
   private long absenceEndMs;
   private int restoredServerId;
-  private boolean isReplicated;
   private boolean areFaultsEnabled = true;
 
   MoveSimulation(Simulator simulator, Coverage coverage) {
     this.simulator = simulator;
     this.coverage = coverage;
     random = simulator.getRandom();
-    List<Integer> voters = IntStream.rangeClosed(1, 1 + random.nextInt(3)).boxed().toList();
-    cluster = new RaftCluster(simulator, SERVER_COUNT, 16L << 10, voters);
+    cluster = new RaftCluster(simulator, SERVER_COUNT, 16L << 10, List.of(1, 2, 3));
     diskFaults = simulator.drawElement(List.of(DiskFaults.values()));
     invariantsByGroup.put(RaftCluster.GROUP_ID, new QuorumInvariant());
   }
@@ -86,7 +83,6 @@ final class MoveSimulation {
 
   private void runAndCheck() {
     simulator.runForMs(random.nextLong(2 * STEP_MS));
-    recordReplication();
     invariantsByGroup.forEach(
         (groupId, invariant) ->
             invariant.checkReplicas(
@@ -222,28 +218,12 @@ final class MoveSimulation {
     simulator.scheduleMs(drawDurationMs(MAX_ABSENCE_MS), () -> restoreDisk(server, image));
   }
 
-  /** Waits until each group has two voters, because a sole voter's disk has the only copy. */
   private void restoreDisk(RaftServer server, SimDisk.Image image) {
-    recordReplication();
-    if (isReplicated) {
-      coverage.addCount("old disks", 1);
-      restoredServerId = server.id;
-      crashServer(server, drawDurationMs(1000));
-      server.losePower();
-      server.disk.restoreImage(image);
-    } else if (areFaultsEnabled) {
-      simulator.scheduleMs(STEP_MS, () -> restoreDisk(server, image));
-    }
-  }
-
-  /** No group returns to one voter, so {@code isReplicated} stays true while one has no leader. */
-  private void recordReplication() {
-    isReplicated =
-        isReplicated
-            || IntStream.range(0, ListModel.SLOT_COUNT)
-                .mapToObj(cluster::findLeaderStatus)
-                .allMatch(
-                    status -> status != null && status.committedMembership().voters().size() > 1);
+    coverage.addCount("old disks", 1);
+    restoredServerId = server.id;
+    crashServer(server, drawDurationMs(1000));
+    server.losePower();
+    server.disk.restoreImage(image);
   }
 
   private void scheduleStart(RaftServer server, long delayMs) {

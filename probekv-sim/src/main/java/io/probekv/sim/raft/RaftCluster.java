@@ -211,21 +211,6 @@ final class RaftCluster {
     changeMembership(host -> host.promoteLearner(GROUP_ID, serverId, 0));
   }
 
-  /** Commits the end of the promotion barrier, so that the leader alone can promote the learner. */
-  void endPromotionBarrier(int learnerId) {
-    waitUntil(
-        "the end of the barrier",
-        () -> {
-          RaftServer leader = findLeader(0);
-          ReplicaStatus status = findLeaderStatus(0);
-          return leader != null
-              && status != null
-              && (!status.membership().isPromotionBarrier()
-                  || leader.getHost().promoteLearner(GROUP_ID, learnerId, 0));
-        });
-    awaitConvergence();
-  }
-
   void removeMember(int serverId) {
     changeMembership(host -> host.removeMember(GROUP_ID, serverId));
   }

@@ -2,6 +2,7 @@ package io.probekv.sim.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.placement.map.InitialMap;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.ClusterReply;
@@ -12,6 +13,7 @@ import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.PlacementMessage;
+import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.cluster.SimServer;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -34,13 +36,33 @@ class MembershipTest {
   }
 
   @Test
-  void singleServerGainsReplicasAsZonesJoin() {
-    PlacementFixture fixture = new PlacementFixture(2, 1, 2);
-    for (String zone : List.of("a", "a", "b", "c")) {
+  void clusterOfOneZoneSpreadsItsReplicasAsZonesJoin() {
+    List<ServerInfo> founders =
+        SimCluster.listMembers(3).stream()
+            .map(server -> new ServerInfo(server.id(), "a", server.address()))
+            .toList();
+    PlacementFixture fixture = new PlacementFixture(2, InitialMap.build(7, founders, 2));
+    for (String zone : List.of("a", "b", "c")) {
       fixture.joinServer(zone);
       fixture.simulator.runForMs(4_000);
     }
     fixture.checkFinalState();
+  }
+
+  @Test
+  void placementReplicaSavesAJoinWithoutTheAnswerToItsReport() {
+    PlacementFixture fixture = new PlacementFixture(1, 3, 1);
+    fixture
+        .cluster
+        .getNetwork()
+        .addFilter(
+            sent ->
+                !(sent.message() instanceof PlacementMessage.ReportAccepted
+                    || sent.message() instanceof PlacementMessage.FullMap));
+    int joinerId = fixture.joinServer("c").getId();
+    fixture.simulator.runForMs(200);
+
+    assertThat(fixture.cluster.getServers()).allMatch(server -> server.getMap().isActive(joinerId));
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.probekv.core.stripe.StripeSettings;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.cluster.SimCluster;
@@ -32,16 +33,23 @@ final class PlacementFixture {
 
   PlacementFixture(
       long seed, int serverCount, int shardCount, int clusterVersion, StripeSettings stripes) {
-    PlacementSettings placement = new PlacementSettings(REBUILD_DELAY_MS, 2_000, 1_000, true);
-    cluster =
+    this(
         SimCluster.startCluster(
-            seed,
-            new SimCluster.Settings(
-                serverCount,
-                shardCount,
-                2,
-                NodeSettings.DEFAULT.withPlacement(placement).withStripes(stripes)),
-            clusterVersion);
+            seed, createSettings(serverCount, shardCount, stripes), clusterVersion));
+  }
+
+  PlacementFixture(long seed, ClusterMap map) {
+    this(
+        new SimCluster(
+            new Simulator(seed),
+            createSettings(map.servers().size(), map.shards().size(), StripeSettings.DEFAULT),
+            ClusterVersions.getNewestSupported(),
+            map));
+  }
+
+  private PlacementFixture(SimCluster cluster) {
+    this.cluster = cluster;
+    cluster.waitUntilHealthy();
     simulator = cluster.getSimulator();
     // As in the real transport, a sender needs the receiver's address from its own map.
     cluster
@@ -51,6 +59,16 @@ final class PlacementFixture {
                 cluster.getServer(envelope.from()).getMap().findServer(envelope.to()) != null);
     payments = new SimPayments(cluster, new Accounts(10_000, 1_000, 16, 200));
     payments.setRate(50);
+  }
+
+  private static SimCluster.Settings createSettings(
+      int serverCount, int shardCount, StripeSettings stripes) {
+    PlacementSettings placement = new PlacementSettings(REBUILD_DELAY_MS, 2_000, 1_000, true);
+    return new SimCluster.Settings(
+        serverCount,
+        shardCount,
+        2,
+        NodeSettings.DEFAULT.withPlacement(placement).withStripes(stripes));
   }
 
   long countMoves() {

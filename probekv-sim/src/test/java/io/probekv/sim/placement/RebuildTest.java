@@ -21,8 +21,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RebuildTest {
   @Test
@@ -75,24 +73,6 @@ class RebuildTest {
           () -> fixture.cluster.getMap().placementGroup().term() > leader.term());
     }
     assertThat(fixture.countReplicas(2)).isZero();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void loneServerWaitsForUnknownServersAfterAReboot(boolean isDirectoryCopy) {
-    PlacementFixture fixture = new PlacementFixture(1, 1, 1);
-    fixture.payments.setRate(0);
-    SimServer server = fixture.cluster.getServer(1);
-    server.cutPower();
-    server.start();
-    server.getNodes().forEach(node -> node.expectUnknownServers(isDirectoryCopy));
-    fixture.simulator.runForMs(isDirectoryCopy ? 60_000 : 4_000);
-    assertThat(server.findStatus(1).waitReason()).contains("before the cluster grew");
-
-    if (isDirectoryCopy) {
-      fixture.sendRequest(new ClusterRequest.TrustDisk(1));
-    }
-    fixture.cluster.waitUntilHealthy();
   }
 
   @Test

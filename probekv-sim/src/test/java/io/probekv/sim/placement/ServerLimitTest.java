@@ -14,8 +14,8 @@ final class ServerLimitTest {
   void joinBeyondTheServerLimitIsRefused() {
     SimCluster cluster =
         SimCluster.startCluster(
-            1, new SimCluster.Settings(1, 1, 1, NodeSettings.DEFAULT).withStaticPlacement());
-    for (int serverId = 2; serverId <= 4096; serverId++) {
+            1, new SimCluster.Settings(3, 1, 1, NodeSettings.DEFAULT).withStaticPlacement());
+    for (int serverId = 4; serverId <= 4096; serverId++) {
       assertThat(((ClusterReply.Joined) joinServer(cluster, serverId)).serverId())
           .isEqualTo(serverId);
     }

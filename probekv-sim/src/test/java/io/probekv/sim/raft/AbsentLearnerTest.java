@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.peer.RaftMessage;
-import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.disk.SimDisk;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,45 +42,6 @@ class AbsentLearnerTest {
   }
 
   @Test
-  void votersWaitWhileAMemberMayRunTheFirstRelease() {
-    restartVotersAfterPowerLoss();
-    voters.forEach(server -> server.getHost().setClusterVersion(() -> ClusterVersions.FIRST));
-    checkFirstWaitsForLearner();
-  }
-
-  @Test
-  void votersResumeAtTheFirstClusterVersion() {
-    addLearnerAtTheFirstClusterVersion();
-    restartVotersAfterPowerLoss();
-    cluster.commitValue();
-
-    cluster.removeMember(4);
-    assertThat(cluster.findLeaderStatus(0).membership().isJoint()).isFalse();
-  }
-
-  @Test
-  void votersWaitAtTheFirstClusterVersionOnceThePromotionIsPossible() {
-    addLearnerAtTheFirstClusterVersion();
-    cluster.endPromotionBarrier(4);
-    restartVotersAfterPowerLoss();
-    checkFirstWaitsForLearner();
-  }
-
-  @Test
-  void voterWaitsIfItAndTheLearnerCouldHaveCommittedAPromotion() {
-    cluster.removeMember(3);
-    cluster.awaitConvergence();
-    SimDisk.Image image = first.disk.copyImage();
-    cluster.network.isolateServer(2);
-    cluster.changeMembership(host -> host.promoteLearner(1, 4, 0));
-    learner.killProcess();
-    first.losePower();
-    first.restartWithImage(image);
-    cluster.network.healPartitions();
-    checkFirstWaitsForLearner();
-  }
-
-  @Test
   void voterWaitsIfTheLearnerMayHaveBeenElected() {
     SimDisk.Image image = promoteWithoutFollowers();
     cluster.network.addFilter(
@@ -108,12 +68,6 @@ class AbsentLearnerTest {
     cluster.network.unblockLink(2, 4);
     assertThat(cluster.simulator.tryRunUntil(100, () -> learner.hasRole(Role.LEADER))).isFalse();
     assertThat(cluster.getServer(2).findStatus().term()).isEqualTo(learner.findStatus().term());
-  }
-
-  private void addLearnerAtTheFirstClusterVersion() {
-    cluster.clusterVersion = ClusterVersions.FIRST;
-    cluster.removeMember(4);
-    addLearner();
   }
 
   private void restartVotersAfterPowerLoss() {

@@ -27,15 +27,17 @@ class MembershipTest {
   /** MicroRaft 68. */
   @Test
   void truncatedMembershipChangeIsReverted() {
+    cluster.addVoter(4);
+    cluster.awaitConvergence();
     cluster.network.isolateServer(1);
     assertThat(leader.getHost().removeMember(1, 3)).isTrue();
     cluster.awaitSuccessor(leader);
     leader.killProcess();
     leader.startProcess();
-    assertThat(leader.findStatus().membership().voters()).containsExactly(1, 2);
+    assertThat(leader.findStatus().membership().voters()).containsExactly(1, 2, 4);
     cluster.network.healPartitions();
     cluster.awaitConvergence();
-    assertThat(leader.findStatus().membership().voters()).containsExactly(1, 2, 3);
+    assertThat(leader.findStatus().membership().voters()).containsExactly(1, 2, 3, 4);
   }
 
   /** MicroRaft counted non-voters in elections. */

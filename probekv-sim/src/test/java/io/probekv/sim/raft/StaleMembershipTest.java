@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.Envelope;
-import io.probekv.sim.Simulator;
 import io.probekv.sim.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +20,7 @@ class StaleMembershipTest {
   @ValueSource(booleans = {true, false})
   void interruptedMoveToAFormerMemberKeepsItsTombstone(boolean restartsLearner) {
     RaftServer stale = cluster.getServer(2);
-    growToThreeVotersWithout(stale);
+    stale.killProcess();
     cluster.addVoter(4);
     cluster.removeMember(2);
     List.of(5, 6).forEach(cluster::addVoter);
@@ -62,16 +61,6 @@ class StaleMembershipTest {
     cluster.waitUntil("the removal of the stale replica", () -> stale.findStatus() == null);
   }
 
-  @Test
-  void lostQuorumOfAPromotionThatTheSurvivorMissedStopsTheGroup() {
-    growToThreeVotersWithout(cluster.getServer(2));
-    cluster.getServer(1).restartWithEmptyDisk();
-    cluster.getServer(3).restartWithEmptyDisk();
-    cluster.runForMs(100);
-    cluster.getServer(2).startProcess();
-    checkGroupIsStopped(List.of(1, 3));
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void lostQuorumOfARemovalThatTheSurvivorsMissedStopsTheGroup(int outgoingId) {
@@ -92,10 +81,12 @@ class StaleMembershipTest {
   @Test
   void tombstoneOnTheOldDiskOfAVoterDoesNotCountAsIntact() {
     RaftServer restored = cluster.getServer(3);
+    cluster.addVoter(4);
     cluster.removeMember(3);
     cluster.runForMs(1000);
     SimDisk.Image imageWithTombstone = restored.disk.copyImage();
     cluster.addVoter(3);
+    cluster.removeMember(4);
     cluster.awaitConvergence();
     cluster.network.isolateServer(2);
     cluster.commitValue();
@@ -110,22 +101,6 @@ class StaleMembershipTest {
     cluster.runForMs(3000);
     cluster.network.healPartitions();
     checkGroupIsStopped(List.of(1, 3));
-  }
-
-  @Test
-  void oldDiskOfASoleVoterWaitsForTheOtherServers() {
-    RaftCluster grown = new RaftCluster(new Simulator(1), 3, 64 << 10, List.of(1));
-    RaftServer restored = grown.getServer(1);
-    grown.commitValue();
-    SimDisk.Image image = restored.disk.copyImage();
-    List.of(2, 3).forEach(grown::addVoter);
-    grown.servers.forEach(RaftServer::losePower);
-    restored.restartWithImage(image);
-    grown.runForMs(5000);
-    assertThat(restored.findStatus().waitReason()).contains("servers [2, 3] have not answered");
-    List.of(2, 3).forEach(serverId -> grown.getServer(serverId).startProcess());
-    grown.commitValue();
-    grown.awaitConvergence();
   }
 
   @Test
@@ -152,16 +127,6 @@ class StaleMembershipTest {
     cluster.addVoter(5);
     assertThat(cluster.getServer(4).hasRole(Role.LEADER)).isTrue();
     cluster.awaitConvergence();
-  }
-
-  /** Leaves {@code stale} stopped, with the voters [1, 2] and the learner 3. */
-  private void growToThreeVotersWithout(RaftServer stale) {
-    cluster.removeMember(3);
-    cluster.runForMs(1000);
-    cluster.changeMembership(host -> host.addLearner(1, 3));
-    cluster.endPromotionBarrier(3);
-    stale.killProcess();
-    cluster.changeMembership(host -> host.promoteLearner(1, 3, 0));
   }
 
   private void checkGroupIsStopped(List<Integer> lostIds) {

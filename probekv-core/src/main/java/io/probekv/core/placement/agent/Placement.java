@@ -7,7 +7,6 @@ import io.probekv.core.placement.map.IndexedMap;
 import io.probekv.core.placement.map.MapRouter;
 import io.probekv.core.placement.report.LoopMeter;
 import io.probekv.core.replication.EmptyGroup;
-import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.ReplicaListener;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
@@ -24,13 +23,10 @@ import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.cluster.SlowServer;
-import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.PlacementMessage.GroupReport;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -42,9 +38,6 @@ import org.jspecify.annotations.Nullable;
 public final class Placement implements ReplicaListener {
   private static final long TICK_MS = 250;
 
-  /** Exceeds the time in which a running member drops a dead connection, and connects again. */
-  private static final long UNKNOWN_SERVER_TIMEOUT_MS = 5_000;
-
   private final Loop loop;
   private final ActiveVersion activeVersion;
   private final IntFunction<Placement> placementsByLoop;
@@ -55,12 +48,6 @@ public final class Placement implements ReplicaListener {
   private @Nullable ServerPlacement server;
   private @Nullable ReplicaHost replicas;
   private @Nullable ReplicaAgent agent;
-  private final Set<String> unconfirmedSeeds = new TreeSet<>();
-  private final Set<Integer> mergedMapSenderIds = new TreeSet<>();
-  private long unknownServerDeadlineMs = Long.MIN_VALUE;
-  private Consumer<ClusterMap> divergenceHandler = grownMap -> {};
-  private boolean hasGrowthRecord;
-  private long expectedMapVersion;
   private boolean isScanScheduled;
 
   /**
@@ -134,117 +121,18 @@ public final class Placement implements ReplicaListener {
       agent.getLostSplits().handleQuery(from, query);
     } else if (message instanceof PlacementMessage.ChildReport report && agent != null) {
       agent.getLostSplits().handleReport(from, report);
-    } else if (message instanceof PlacementMessage.FullMap reply && hasRunAlone()) {
-      handleMapAfterRunningAlone(from, reply);
     } else if (!(message instanceof PlacementMessage.Directive directive)) {
       getServer().handleMessage(from, message);
-      if (message instanceof PlacementMessage.FullMap && !hasMergedMapOf(from)) {
-        runAfterMapUpdate(sibling -> sibling.mergedMapSenderIds.add(from));
-      }
     } else if (agent != null) {
       agent.handleDirective(directive);
     }
   }
 
-  /**
-   * Refreshes the map if {@code serverId} has joined since, because a reply needs its address.
-   * Returns whether to handle {@code message}. A cluster's only server first needs the sender's
-   * map, because its answers from a diverged log could replace or remove the other servers'
-   * replicas.
-   */
-  public boolean checkSender(int serverId, PeerMessage message) {
+  /** Refreshes the map if {@code serverId} has joined since, because a reply needs its address. */
+  public void recordSender(int serverId) {
     List<ServerInfo> servers = router.getClusterMap().servers();
-    if (serverId <= servers.get(servers.size() - 1).id()) {
-      return true;
-    }
-    router.fetchMap(serverId);
-    return servers.size() > 1 || message instanceof PlacementMessage.FullMap;
-  }
-
-  /**
-   * Sets the receiver of a map that proves that this server has run alone on a directory from
-   * before the cluster grew. It must stop the server and have its state quarantined.
-   */
-  public void setDivergenceHandler(Consumer<ClusterMap> handler) {
-    divergenceHandler = handler;
-  }
-
-  /**
-   * A sole voter has synced the promotion of a second one before any map can show it. A leader
-   * knows every join of its log, so it waits for a map with that proof instead of merging an older
-   * one.
-   */
-  private void handleMapAfterRunningAlone(int from, PlacementMessage.FullMap reply) {
-    if (!reply.map().placementReplicas().equals(List.of(loop.getServerId()))) {
-      divergenceHandler.accept(reply.map());
-    } else if (getServer().findLeader() == null) {
-      getServer().handleMessage(from, reply);
-    }
-  }
-
-  private boolean hasRunAlone() {
-    ClusterMap map = router.getClusterMap();
-    if (map.servers().size() > 1 || replicas == null) {
-      return false;
-    }
-    ReplicaStatus status = replicas.findStatus(ClusterMap.PLACEMENT_GROUP_ID);
-    return status != null
-        && status.membership().voters().equals(List.of(loop.getServerId()))
-        && (replicas.mayHaveCommittedWithoutProof(ClusterMap.PLACEMENT_GROUP_ID)
-            || map.shards().stream().anyMatch(shard -> LossEpochs.isAfterLoss(shard.term())));
-  }
-
-  /** Makes a recovering sole voter wait for {@link #confirmSeed} of each of {@code seeds}. */
-  public void requireSeeds(List<String> seeds) {
-    unconfirmedSeeds.addAll(seeds);
-  }
-
-  /**
-   * Makes the map's only server wait, if it recovers, for a message from a server that has joined
-   * since the disk's state. If {@code isDirectoryCopy}, the wait has no timeout.
-   */
-  public void expectUnknownServers(boolean isDirectoryCopy) {
-    unknownServerDeadlineMs =
-        isDirectoryCopy ? Long.MAX_VALUE : loop.getMonotonicMs() + UNKNOWN_SERVER_TIMEOUT_MS;
-  }
-
-  /** Makes the map's only server offer no loss for acceptance, because it has other members. */
-  public void markClusterGrown() {
-    hasGrowthRecord = true;
-  }
-
-  /** Makes a recovering sole voter wait for a map of {@code version}, which has further servers. */
-  public void expectMapVersion(long version) {
-    expectedMapVersion = version;
-  }
-
-  @Override
-  public boolean isMapFromBeforeJoin() {
-    return router.getClusterMap().version() < expectedMapVersion;
-  }
-
-  @Override
-  public boolean isMapFromBeforeGrowth() {
-    return hasGrowthRecord && router.getClusterMap().servers().size() == 1;
-  }
-
-  @Override
-  public boolean isAwaitingUnknownServers() {
-    return router.getClusterMap().servers().size() == 1
-        && loop.getMonotonicMs() < unknownServerDeadlineMs;
-  }
-
-  /** Merges the map of {@code seed}, on loop 0. */
-  public void confirmSeed(String seed, ClusterMap seedMap) {
-    handleMessage(loop.getServerId(), new PlacementMessage.FullMap(seedMap));
-    runAfterMapUpdate(sibling -> sibling.unconfirmedSeeds.remove(seed));
-  }
-
-  /** Runs {@code action} on each loop, after that loop has received the current map of loop 0. */
-  private void runAfterMapUpdate(Consumer<Placement> action) {
-    for (int i = 0; i < loop.getLoopCount(); i++) {
-      Placement sibling = placementsByLoop.apply(i);
-      loop.runOnLoop(i, () -> action.accept(sibling));
+    if (serverId > servers.get(servers.size() - 1).id()) {
+      router.fetchMap(serverId);
     }
   }
 
@@ -311,11 +199,6 @@ public final class Placement implements ReplicaListener {
   }
 
   @Override
-  public List<String> listUnconfirmedSeeds() {
-    return List.copyOf(unconfirmedSeeds);
-  }
-
-  @Override
   public @Nullable EmptyGroup createEmptyGroup(int groupId) {
     return agent == null ? null : agent.createEmptyGroup(groupId);
   }
@@ -323,11 +206,6 @@ public final class Placement implements ReplicaListener {
   @Override
   public void mergeMapOf(int serverId) {
     loop.send(serverId, new PlacementMessage.FetchMap(0));
-  }
-
-  @Override
-  public boolean hasMergedMapOf(int serverId) {
-    return mergedMapSenderIds.contains(serverId);
   }
 
   @Override
@@ -406,7 +284,7 @@ public final class Placement implements ReplicaListener {
   }
 
   private void publishMap(ClusterMap map) {
-    // A new server must be in the saved map before any loop makes it a learner.
+    // A new server must be in the saved map before the placement group makes it a learner.
     mapListener.accept(map);
     IndexedMap indexedMap = new IndexedMap(map);
     router.installMap(indexedMap);

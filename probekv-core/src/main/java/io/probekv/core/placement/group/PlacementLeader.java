@@ -134,6 +134,10 @@ public final class PlacementLeader {
     if (reply != null) {
       return reply;
     }
+    String growthError = MembershipRules.checkGrowth(map);
+    if (growthError != null) {
+      return Reply.Failure.of(ErrorCode.ERR, growthError);
+    }
     if (map.servers().size() >= ClusterMap.MAX_SERVERS) {
       return Reply.Failure.of(
           ErrorCode.ERR,

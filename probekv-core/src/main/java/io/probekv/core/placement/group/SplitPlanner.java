@@ -1,6 +1,7 @@
 package io.probekv.core.placement.group;
 
 import io.probekv.core.placement.map.InitialMap;
+import io.probekv.core.placement.map.MembershipRules;
 import io.probekv.core.placement.planner.ActionTable;
 import io.probekv.core.placement.planner.ReportTable;
 import io.probekv.core.runtime.Loop;
@@ -61,6 +62,14 @@ final class SplitPlanner {
     if (splitsBySlot.containsKey(slot)) {
       return null;
     }
+    ShardInfo parent = group.getMap().findShard(slot);
+    if (parent.replicas().size() == 1 && group.getMap().servers().size() > 1) {
+      // A learner could get the parent without the child, which no map might ever show.
+      return Reply.Failure.of(
+          ErrorCode.ERR,
+          "shard %d has only the voter %s, so it cannot split; %s"
+              .formatted(parent.id(), parent.replicas(), MembershipRules.MIGRATION_ADVICE));
+    }
     if (getPlannedShardCount() >= ClusterMap.MAX_SHARDS) {
       return Reply.Failure.of(
           ErrorCode.ERR,
@@ -113,7 +122,8 @@ final class SplitPlanner {
   }
 
   private boolean isSplittable(ShardInfo shard) {
-    return reports.isHealthy(shard)
+    return shard.isFullyReplicated()
+        && reports.isHealthy(shard)
         && !actions.hasAction(shard.id())
         && splitsBySlot.subMap(shard.firstSlot(), shard.endSlot()).isEmpty();
   }

@@ -99,10 +99,7 @@ public final class MapRouter implements ShardRouter {
     long nowMs = loop.getMonotonicMs();
     if (nowMs >= nextMapFetchMs) {
       nextMapFetchMs = nowMs + ReportIntervals.RETRY_INTERVAL_MS;
-      // The versions of a server that has run alone may be from a diverged log.
-      ClusterMap map = getClusterMap();
-      loop.send(
-          serverId, new PlacementMessage.FetchMap(map.servers().size() == 1 ? 0 : map.version()));
+      loop.send(serverId, new PlacementMessage.FetchMap(getClusterMap().version()));
       reportStaleMap();
     }
   }

@@ -7,6 +7,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ServerState;
+import io.probekv.protocol.cluster.ShardInfo;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,12 @@ public final class MembershipRules {
   private static final Pattern ZONE = Pattern.compile("[A-Za-z0-9._-]{1,64}");
   private static final Pattern ADDRESS =
       Pattern.compile("[A-Za-z0-9._:%\\[\\]-]{1,255}:[0-9]{1,5}");
+
+  /** The remedy for a cluster, or a group, that has fewer than three replicas. */
+  public static final String MIGRATION_ADVICE =
+      "move the data with 'probekv backup' and 'probekv restore' into a new cluster of at least "
+          + ClusterMap.REPLICATION_FACTOR
+          + " servers";
 
   private MembershipRules() {}
 
@@ -27,6 +34,36 @@ public final class MembershipRules {
     return ADDRESS.matcher(address).matches()
         ? null
         : "address must be host:port, with a host of at most 255 characters";
+  }
+
+  /** Returns why an empty server cannot be one of a new cluster's {@code serverCount}, or null. */
+  public static @Nullable String checkFounder(int serverCount, boolean isStandalone) {
+    if (isStandalone) {
+      return serverCount == 1
+          ? null
+          : "a --standalone server cannot be in a cluster of "
+              + serverCount
+              + " servers; restart it without --standalone";
+    }
+    return serverCount >= ClusterMap.REPLICATION_FACTOR
+        ? null
+        : "'init' needs at least "
+            + ClusterMap.REPLICATION_FACTOR
+            + " servers, not "
+            + serverCount
+            + ". For a cluster of one server that never grows, restart it with --standalone. To"
+            + " join an existing cluster, restart it with --seeds that name a member";
+  }
+
+  /** Returns why the cluster of {@code map} can have no further server, or null. */
+  public static @Nullable String checkGrowth(ClusterMap map) {
+    int serverCount = map.servers().size();
+    return serverCount < ClusterMap.REPLICATION_FACTOR
+        ? "a cluster of "
+            + (serverCount == 1 ? "one server" : "two servers")
+            + " cannot grow; "
+            + MIGRATION_ADVICE
+        : null;
   }
 
   /** Answers {@code join} unless it needs a new member, in which case it returns null. */
@@ -67,6 +104,16 @@ public final class MembershipRules {
 
   /** Returns why the replicas of the active {@code server} would have nowhere to move, or null. */
   public static @Nullable String checkEvacuation(ClusterMap map, ServerInfo server) {
+    String growthError = checkGrowth(map);
+    if (growthError != null) {
+      return "server " + server.id() + " has no replacement, and " + growthError;
+    }
+    for (ShardInfo group : map.listGroups()) {
+      if (group.hasMember(server.id()) && !group.isFullyReplicated()) {
+        return "group %d has only the voters %s, so its replicas cannot move; %s"
+            .formatted(group.id(), group.replicas(), MIGRATION_ADVICE);
+      }
+    }
     List<ServerInfo> others =
         map.servers().stream()
             .filter(other -> other.state() == ServerState.ACTIVE && other.id() != server.id())

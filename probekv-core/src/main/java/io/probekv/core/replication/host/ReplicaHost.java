@@ -140,14 +140,6 @@ public final class ReplicaHost {
         && replica.getRecovery().hasFoundRemoteState();
   }
 
-  /** Returns whether the local replica counts in quorums, or has finished a recovery before. */
-  public boolean mayHaveCommittedWithoutProof(int groupId) {
-    Replica replica = table.findReplica(groupId);
-    return replica != null
-        && (replica.getRecovery() == null
-            || replica.hardStateStore.getHardState().recoveredIndex() > 0);
-  }
-
   public void handleMessage(int from, RaftMessage message) {
     table.handleMessage(from, message);
   }

@@ -1,5 +1,6 @@
 package io.probekv.core.replication.raft;
 
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.apply.Applier;
 import io.probekv.core.replication.format.EntryTypes;
 import io.probekv.core.replication.state.LeaderTracker;
@@ -9,7 +10,6 @@ import io.probekv.core.replication.stream.LogSender;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.peer.Incarnation;
-import io.probekv.protocol.wire.ClusterVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,10 +54,15 @@ public final class MembershipChanger {
 
   /**
    * A serving leader has committed an entry of its term, without which single-server changes are
-   * unsafe.
+   * unsafe. A group of one or two voters never changes: an old disk of it would name too few of its
+   * later voters. See journal/decisions/no-sole-voter.md.
    */
   private boolean canChangeMembership() {
-    return applier.isServing() && !leaderTracker.hasTransferTarget() && !isMembershipChanging();
+    return applier.isServing()
+        && !leaderTracker.hasTransferTarget()
+        && !isMembershipChanging()
+        && (log.getMembership().voters().size() >= ClusterMap.REPLICATION_FACTOR
+            || LossEpochs.isAfterLoss(state.hardStateStore().getTerm()));
   }
 
   public boolean addLearner(int serverId) {
@@ -81,10 +86,7 @@ public final class MembershipChanger {
    * any release commits the end of a joint membership first. See journal/bugs/promotion-barrier.md.
    */
   private List<Integer> chooseStayingVoters(List<Integer> voters, List<Integer> learners) {
-    boolean needsBarrier =
-        voters.size() == 2
-            || (voters.size() == ClusterMap.REPLICATION_FACTOR
-                && state.context().getClusterVersion() < ClusterVersions.SECOND);
+    boolean needsBarrier = voters.size() == 2;
     return needsBarrier && !learners.isEmpty() ? voters : List.of();
   }
 
@@ -130,8 +132,8 @@ public final class MembershipChanger {
   }
 
   /**
-   * Refuses to remove a voter if the remaining ones that keep up would be no quorum, or if only one
-   * would remain: after the loss of that one's disk, the other could not rule out its commits.
+   * Refuses to remove a voter if fewer than three would remain, or if the remaining ones that keep
+   * up would be no quorum.
    */
   public boolean removeMember(int serverId) {
     Membership membership = log.getMembership();
@@ -140,7 +142,8 @@ public final class MembershipChanger {
 
     if (!canChangeMembership()
         || sender == null
-        || (membership.isVoter(serverId) && (voters.size() == 1 || !hasHealthyMajority(voters)))) {
+        || (membership.isVoter(serverId)
+            && (voters.size() < ClusterMap.REPLICATION_FACTOR || !hasHealthyMajority(voters)))) {
       return false;
     }
     if (membership.stayingVoters().contains(serverId)) {

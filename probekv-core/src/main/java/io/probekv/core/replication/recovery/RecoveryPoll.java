@@ -204,35 +204,20 @@ final class RecoveryPoll {
   }
 
   /**
-   * Returns whether the reply of {@code serverId} cannot count yet. A server without a replica may
-   * know of a sole voter's successors only from its map.
+   * Returns whether no replies can show that the disk is current, or what it has lost. Only earlier
+   * releases gave a sole voter peers, and this disk may be an image from before they became voters.
    */
-  boolean needsMapOf(int serverId) {
-    return isSoleVoter() && !context.listener.hasMergedMapOf(serverId);
-  }
-
-  private boolean hasAnswered(int serverId) {
-    return replies.containsKey(serverId) && !needsMapOf(serverId);
+  boolean isSoleVoterWithPeers() {
+    return isSoleVoter()
+        && context.listener.listKnownServers().size() > 1
+        && !LossEpochs.isAwaitingSecondVoter(getBestPosition().term(), getCommittedMembership());
   }
 
   /** Returns whether every server that may know of a later commit has answered. */
   boolean isComplete() {
     List<Integer> unresponsiveIds = listUnresponsiveMembers();
     return (unresponsiveIds.isEmpty() || areDispensableLearners(unresponsiveIds))
-        && listUnresponsiveSeeds().isEmpty()
-        && !isAwaitingUnknownServers()
-        && !isAwaitingJoiners();
-  }
-
-  /** Returns whether servers that the map lacks may have replaced this sole voter. */
-  boolean isAwaitingJoiners() {
-    return isSoleVoter() && context.listener.isMapFromBeforeJoin();
-  }
-
-  /** A disk that is not intact waits for {@code accept-loss} instead. */
-  boolean isAwaitingUnknownServers() {
-    return recoveryStatus.getDiskState() == DiskState.INTACT
-        && context.listener.isAwaitingUnknownServers();
+        && !isSoleVoterWithPeers();
   }
 
   /**
@@ -269,14 +254,9 @@ final class RecoveryPoll {
             reply -> reply.hasState() && reply.committedMembership().isVoter(context.serverId));
   }
 
-  /** Returns the seeds that may know of servers that a sole voter's old map lacks. */
-  List<String> listUnresponsiveSeeds() {
-    return isSoleVoter() ? context.listener.listUnconfirmedSeeds() : List.of();
-  }
-
   List<Integer> listUnresponsiveMembers() {
     return getRequiredMembers().keySet().stream()
-        .filter(serverId -> serverId != context.serverId && !hasAnswered(serverId))
+        .filter(serverId -> serverId != context.serverId && !replies.containsKey(serverId))
         .toList();
   }
 
@@ -287,7 +267,7 @@ final class RecoveryPoll {
     memberIds.remove(context.serverId);
     memberIds.removeIf(
         serverId ->
-            hasAnswered(serverId)
+            replies.containsKey(serverId)
                 && replyTimesMs.getOrDefault(serverId, Long.MIN_VALUE)
                     >= context.getNowMs() - MAX_REPLY_AGE_MS);
     return List.copyOf(memberIds);
