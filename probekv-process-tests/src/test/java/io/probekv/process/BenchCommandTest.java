@@ -203,6 +203,28 @@ class BenchCommandTest {
     assertThat(report.at("/counters/unread_replies.opened").asLong()).isPositive();
   }
 
+  @Test
+  void productionSetsUpItsOwnClusterAndItsFeedDeliversEveryPayment() {
+    JsonNode report =
+        runOnOwnCluster("--workload payments-production --seed 9 --rate 300 --shares refund=80");
+
+    assertThat(report.get("declined").asLong()).isPositive();
+    assertThat(report.at("/audit_details/feed_payments").asLong())
+        .isPositive()
+        .isEqualTo(report.at("/audit_details/payments").asLong());
+    assertThat(report.at("/audit_details/sampled_records").asLong()).isPositive();
+  }
+
+  @Test
+  void stopsOnceAStepHasMissedTheSlo() {
+    JsonNode report =
+        runBench(
+            "--seed 10 --rate 5000:1,5000:600 --stop-on-miss --workload ordered-locking --wallets 5");
+
+    assertThat(report.get("seconds").asInt()).isLessThan(600);
+    assertThat(report.get("slo_met").asBoolean()).isFalse();
+  }
+
   private static List<String> listKeys() {
     return client.runTransaction(
         TransactionOptions.READ_ONLY,
@@ -214,11 +236,16 @@ class BenchCommandTest {
   }
 
   private static JsonNode runBench(String arguments) {
+    return runAndParse("--connect " + cluster.getConnectString() + " " + arguments);
+  }
 
+  private static JsonNode runOnOwnCluster(String arguments) {
+    return runAndParse("--loops 1 --heap-mb 256 " + arguments);
+  }
+
+  private static JsonNode runAndParse(String arguments) {
     String command =
-        "bench --json --seconds 2 --warmup-seconds 0 --customers 2000 --merchants 100 --client-threads 1 --machine-timeout-seconds 60 --connect "
-            + cluster.getConnectString()
-            + " "
+        "bench --json --seconds 2 --warmup-seconds 0 --customers 2000 --merchants 100 --client-threads 1 --machine-timeout-seconds 60 "
             + arguments;
     String output = CommandResult.runCommand(command.split(" ")).assertExitCode(0).output();
     try {

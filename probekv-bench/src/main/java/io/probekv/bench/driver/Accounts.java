@@ -1,6 +1,7 @@
 package io.probekv.bench.driver;
 
 import io.probekv.protocol.Key;
+import java.nio.charset.StandardCharsets;
 
 /**
  * The size of the data set. An account id is a dense index over all kinds, in the order of {@link
@@ -8,6 +9,13 @@ import io.probekv.protocol.Key;
  */
 public record Accounts(int customerCount, int merchantCount, int feeCount, int walletCount) {
   private static final AccountKind[] KINDS = AccountKind.values();
+
+  /** The result of parsing a key that has another form. */
+  public static final int NO_MATCH = -1;
+
+  private static final String TAG_PREFIX = Namespace.BENCH.formatKey("{");
+  private static final String BALANCE_SUFFIX = "}:b";
+  private static final String RECORD_INFIX = "}:p:";
 
   public int getCount(AccountKind kind) {
     return switch (kind) {
@@ -47,24 +55,50 @@ public record Accounts(int customerCount, int merchantCount, int feeCount, int w
   }
 
   public Key getBalanceKey(int accountId) {
-    return Namespace.BENCH.createKey(formatName(accountId, "b"));
+    return Key.of(formatKey(accountId, BALANCE_SUFFIX));
   }
 
   /** Returns the key of a payment record, which has the hash tag of its payer. */
   public Key getRecordKey(RecordId recordId) {
-    return Namespace.BENCH.createKey(
-        formatName(recordId.payerId(), "p:" + Long.toHexString(recordId.number())));
+    return Key.of(formatRecordKey(recordId));
+  }
+
+  public String formatRecordKey(RecordId recordId) {
+    return formatKey(recordId.payerId(), RECORD_INFIX + Long.toHexString(recordId.number()));
   }
 
   /**
    * Returns the idempotency key of a one-shot payment, which also has the hash tag of its payer.
    */
   public String formatIdempotencyKey(RecordId recordId) {
-    return Namespace.BENCH.formatKey(
-        formatName(recordId.payerId(), "i:" + Long.toHexString(recordId.number())));
+    return formatKey(recordId.payerId(), "}:i:" + Long.toHexString(recordId.number()));
   }
 
-  private String formatName(int accountId, String suffix) {
-    return "{" + getKind(accountId).getLabel() + ":" + getIndex(accountId) + "}:" + suffix;
+  /** Returns the account id of a result of {@link #getBalanceKey}, or {@link #NO_MATCH}. */
+  public int parseBalanceKey(Key key) {
+    String text = new String(key.getBytes(), StandardCharsets.ISO_8859_1);
+    if (text.endsWith(BALANCE_SUFFIX)) {
+      for (AccountKind kind : KINDS) {
+        if (text.startsWith(kind.getLabel(), TAG_PREFIX.length())) {
+          int start = TAG_PREFIX.length() + kind.getLabel().length() + 1;
+          int index = Integer.parseInt(text, start, text.length() - BALANCE_SUFFIX.length(), 10);
+          return index < getCount(kind) ? getId(kind, index) : NO_MATCH;
+        }
+      }
+    }
+    return NO_MATCH;
+  }
+
+  /** Returns the record number of a result of {@link #getRecordKey}, or {@link #NO_MATCH}. */
+  public static long parseRecordNumber(Key key) {
+    String text = new String(key.getBytes(), StandardCharsets.ISO_8859_1);
+    int infixIndex = text.indexOf(RECORD_INFIX);
+    return infixIndex < 0
+        ? NO_MATCH
+        : Long.parseLong(text, infixIndex + RECORD_INFIX.length(), text.length(), 16);
+  }
+
+  private String formatKey(int accountId, String suffix) {
+    return TAG_PREFIX + getKind(accountId).getLabel() + ":" + getIndex(accountId) + suffix;
   }
 }

@@ -44,6 +44,19 @@ public final class ProbeKvTarget implements Target {
   }
 
   @Override
+  public CompletableFuture<byte[]> runIdempotent(
+      Options options,
+      RecordId recordId,
+      Function<TargetTransaction, CompletableFuture<byte[]>> body) {
+    return client.runIdempotentAsync(
+        accounts.formatRecordKey(recordId),
+        convertOptions(options)
+            .withRecordTtl(RecordId.IDEMPOTENT_TTL)
+            .withRequestDigest(RecordId.encodeDigest(recordId.number())),
+        transaction -> body.apply(new Attempt(accounts, transaction)));
+  }
+
+  @Override
   public CompletableFuture<Long> readBalance(int accountId) {
     return client
         .getAllAsync(List.of(accounts.getBalanceKey(accountId)))

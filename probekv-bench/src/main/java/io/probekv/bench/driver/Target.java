@@ -39,6 +39,17 @@ public interface Target extends AutoCloseable {
         getClass().getSimpleName() + " has no one-request transactions");
   }
 
+  /**
+   * Runs {@code body} at most once per {@code recordId}, with the same retries, and stores its
+   * result as the record for {@link RecordId#IDEMPOTENT_TTL}. This is an optional operation.
+   */
+  default CompletableFuture<byte[]> runIdempotent(
+      Options options,
+      RecordId recordId,
+      Function<TargetTransaction, CompletableFuture<byte[]>> body) {
+    throw new UnsupportedOperationException(getClass().getSimpleName() + " has no runIdempotent");
+  }
+
   /** Reads one committed balance without locks. */
   CompletableFuture<Long> readBalance(int accountId);
 

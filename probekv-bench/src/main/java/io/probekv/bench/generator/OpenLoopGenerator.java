@@ -121,7 +121,7 @@ public final class OpenLoopGenerator implements TrafficSource {
 
   private void dispatchArrival(SplittableRandom random, long arrivalNanos) {
     if (inFlightCount.get() >= MAX_IN_FLIGHT) {
-      recorder.recordFailure("IN_FLIGHT_LIMIT", arrivalNanos);
+      recorder.recordFailure("unsent", "IN_FLIGHT_LIMIT", arrivalNanos);
       return;
     }
     inFlightCount.incrementAndGet();

@@ -4,7 +4,7 @@ import org.HdrHistogram.Histogram;
 
 /** The sample count and percentiles of one histogram. */
 public record LatencySummary(long count, double p50Ms, double p99Ms, double p999Ms, double maxMs) {
-  static final LatencySummary EMPTY = new LatencySummary(0, 0, 0, 0, 0);
+  public static final LatencySummary EMPTY = new LatencySummary(0, 0, 0, 0, 0);
 
   static LatencySummary of(Histogram micros) {
     return new LatencySummary(

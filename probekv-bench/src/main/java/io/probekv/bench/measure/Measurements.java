@@ -72,6 +72,14 @@ public final class Measurements {
     return histogram == null ? LatencySummary.EMPTY : LatencySummary.of(histogram.copy());
   }
 
+  long countLatenciesAbove(String name, double limitMs) {
+    Histogram histogram = histograms.get(name);
+    return histogram == null
+        ? 0
+        : histogram.getCountBetweenValues(
+            histogram.nextNonEquivalentValue((long) (1000 * limitMs)), MAX_LATENCY_MICROS);
+  }
+
   public Map<String, LatencySummary> getLatencies() {
     Map<String, LatencySummary> latencies = new TreeMap<>();
     getHistogramNames().forEach(name -> latencies.put(name, getLatency(name)));

@@ -24,13 +24,19 @@ public final class Metrics {
   /** Followed by an error code; counts transactions that failed after retries. */
   public static final String FAILURES_PREFIX = "failures.";
 
+  /** Followed by a transaction type; counts transactions that failed after retries. */
+  public static final String FAILED_TYPE_PREFIX = "failed_by_type.";
+
+  /** For each batch of the change feed, the time from its first commit until it was checked. */
+  public static final String FEED_LAG = "feed_lag";
+
   /** Followed by a message family; counts messages that servers sent. */
   public static final String MESSAGES_PREFIX = "messages.";
 
   public static final String SERVER_CPU_MICROS = "server_cpu_us";
   public static final String CLIENT_CPU_MICROS = "client_cpu_us";
 
-  /** Counts the machines that stopped a search trial because of its backlog. */
+  /** Counts the machines that stopped their arrivals in a step, because it had missed the SLO. */
   public static final String STOPPED_EARLY = "stopped_early";
 
   /** Counts, for each step, the server processes that answered at both of its ends. */

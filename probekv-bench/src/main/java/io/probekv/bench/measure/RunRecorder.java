@@ -20,14 +20,20 @@ public final class RunRecorder {
   private final List<Measurements> steps;
   private final List<Measurements> timeline;
   private volatile boolean cancelled;
+  private volatile int endSecond;
 
-  /** The form in which a run's measurements are sent between machines. */
-  public record Snapshot(List<Measurements.Snapshot> steps, List<Measurements.Snapshot> timeline) {}
+  /**
+   * The form in which a run's measurements are sent between machines. Arrivals ended {@code
+   * endSecond} seconds after the start.
+   */
+  public record Snapshot(
+      List<Measurements.Snapshot> steps, List<Measurements.Snapshot> timeline, int endSecond) {}
 
   /** Creates an empty recorder for a run that starts at the Unix time {@code startEpochMs}. */
   public RunRecorder(Schedule schedule, long startEpochMs) {
     this.schedule = schedule;
     this.startEpochMs = startEpochMs;
+    endSecond = schedule.getTotalSeconds();
     startNanos =
         System.nanoTime()
             + TimeUnit.MILLISECONDS.toNanos(startEpochMs - System.currentTimeMillis());
@@ -63,11 +69,13 @@ public final class RunRecorder {
   }
 
   /**
-   * Marks the run as having missed the SLO. Its unfinished payments roll back at their next step.
+   * Ends the run after {@code runSecond}, whose step has then missed the SLO. Unfinished payments
+   * roll back at their next lock.
    */
-  public void cancelRun() {
+  public void cancelRun(int runSecond) {
     cancelled = true;
-    steps.get(1).addCount(Metrics.STOPPED_EARLY, 1);
+    endSecond = runSecond + 1;
+    steps.get(Math.max(1, schedule.findStepIndex(runSecond))).addCount(Metrics.STOPPED_EARLY, 1);
   }
 
   public boolean isCancelled() {
@@ -105,8 +113,9 @@ public final class RunRecorder {
     second.recordLatency(Metrics.PAYMENT_LATENCY, nowNanos - arrivalNanos);
   }
 
-  /** Counts a transaction that failed now, after its retries, because of {@code cause}. */
-  public void recordFailure(String cause, long arrivalNanos) {
+  /** Counts a transaction of type {@code typeName} that failed now, after its retries. */
+  public void recordFailure(String typeName, String cause, long arrivalNanos) {
+    countEvent(Metrics.FAILED_TYPE_PREFIX + typeName, arrivalNanos);
     countEvent(Metrics.FAILED, arrivalNanos);
     countEvent(Metrics.FAILURES_PREFIX + cause, arrivalNanos);
     recordLatency(Metrics.FAILED, arrivalNanos);
@@ -115,10 +124,11 @@ public final class RunRecorder {
   public Snapshot createSnapshot() {
     return new Snapshot(
         steps.stream().map(Measurements::createSnapshot).toList(),
-        timeline.stream().map(Measurements::createSnapshot).toList());
+        timeline.stream().map(Measurements::createSnapshot).toList(),
+        endSecond);
   }
 
-  /** Adds the measurements of a machine that ran the same schedule. */
+  /** Adds the measurements of a machine whose schedule starts with this one. */
   public void mergeSnapshot(Snapshot snapshot) {
     for (int i = 0; i < steps.size(); i++) {
       steps.get(i).mergeSnapshot(snapshot.steps().get(i));

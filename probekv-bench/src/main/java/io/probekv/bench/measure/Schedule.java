@@ -43,6 +43,20 @@ public final class Schedule {
     Arrays.parallelPrefix(endSeconds, Integer::sum);
   }
 
+  /** Returns the first {@code endSecond} seconds, but at least one that is measured. */
+  public Schedule truncateAt(int endSecond) {
+    int lastSecond = Math.max(endSecond - 1, getStartSecond(1));
+    int lastIndex = findStepIndex(lastSecond);
+    Step last = steps.get(lastIndex);
+    int seconds = lastSecond + 1 - getStartSecond(lastIndex);
+    List<Step> measuredSteps = new ArrayList<>(steps.subList(1, lastIndex));
+    measuredSteps.add(
+        seconds >= last.seconds()
+            ? last
+            : new Step(last.startRate(), getRate(lastSecond + 1), seconds));
+    return new Schedule(steps.get(0).seconds(), measuredSteps);
+  }
+
   public int getStepCount() {
     return steps.size();
   }

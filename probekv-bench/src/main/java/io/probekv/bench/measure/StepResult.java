@@ -11,6 +11,7 @@ import java.util.Map;
  * @param committed payments scheduled during the step that were acknowledged at any time
  * @param aborts failed attempts by error code
  * @param failures transactions that failed after retries, by their last error code
+ * @param failedByType the same transactions by their type, as {@code latency} names it
  * @param serverCpuUsPerTxn CPU time of all servers per payment acknowledged during the step
  */
 public record StepResult(
@@ -24,6 +25,7 @@ public record StepResult(
     long deadlocks,
     Map<String, Long> aborts,
     Map<String, Long> failures,
+    Map<String, Long> failedByType,
     double committedPerS,
     double p50Ms,
     double p99Ms,
@@ -33,10 +35,6 @@ public record StepResult(
     double clientCpuUsPerTxn,
     double messagesPerTxn,
     boolean sloMet) {
-  private static final double SLO_P99_MS = 50;
-  private static final double SLO_P999_MS = 250;
-  private static final double SLO_FAILED_FRACTION = 1e-4;
-
   /**
    * Returns the combined result of the steps from {@code firstStep} to {@code endStep} (exclusive).
    */
@@ -72,6 +70,7 @@ public record StepResult(
         aborts.getOrDefault(ErrorCode.DEADLOCK.name(), 0L),
         aborts,
         measured.getCounts(Metrics.FAILURES_PREFIX),
+        measured.getCounts(Metrics.FAILED_TYPE_PREFIX),
         divideRounded(acknowledged, seconds),
         latency.p50Ms(),
         latency.p99Ms(),
@@ -80,18 +79,7 @@ public record StepResult(
         divideRounded(measured.getCount(Metrics.SERVER_CPU_MICROS), acknowledged),
         divideRounded(measured.getCount(Metrics.CLIENT_CPU_MICROS), acknowledged),
         divideRounded(messageCount, acknowledged),
-        meetsSlo(measured));
-  }
-
-  /** Returns whether {@code measured} has payments and meets the latency and failure limits. */
-  static boolean meetsSlo(Measurements measured) {
-    LatencySummary latency = measured.getLatency(Metrics.PAYMENT_LATENCY);
-    long failed = measured.getCount(Metrics.FAILED);
-    return latency.count() > 0
-        && measured.getCount(Metrics.STOPPED_EARLY) == 0
-        && latency.p99Ms() <= SLO_P99_MS
-        && latency.p999Ms() <= SLO_P999_MS
-        && failed <= SLO_FAILED_FRACTION * (latency.count() + failed);
+        Slo.isMet(measured));
   }
 
   private static double divideRounded(long dividend, long divisor) {

@@ -28,7 +28,7 @@ public record TimelineEntry(
         latency.p50Ms(),
         latency.p99Ms(),
         latency.maxMs(),
-        StepResult.meetsSlo(measured),
+        Slo.isMet(measured),
         measured.getCounts(Metrics.ABORTS_PREFIX));
   }
 

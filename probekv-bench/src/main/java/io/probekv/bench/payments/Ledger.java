@@ -7,15 +7,19 @@ import io.probekv.bench.driver.Retries;
 import io.probekv.bench.driver.Target;
 import io.probekv.bench.driver.TargetErrors;
 import io.probekv.protocol.ErrorCode;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /** What one process was told about its payments, kept independently of the target. Thread-safe. */
@@ -29,10 +33,18 @@ public final class Ledger {
   private final AtomicLongArray deltas;
   private final AtomicLong commitCount = new AtomicLong();
   private final AtomicLong violationCount = new AtomicLong();
-  private final AtomicReferenceArray<RecordId> recordSample =
+  private final AtomicReferenceArray<Payment> recordSample =
       new AtomicReferenceArray<>(RECORD_SAMPLE_SIZE);
   private final Queue<Payment> unknownPayments = new LinkedBlockingQueue<>(MAX_UNKNOWN_PAYMENTS);
   private final Queue<String> violationExamples = new LinkedBlockingQueue<>(MAX_VIOLATION_EXAMPLES);
+
+  /** By record number: the idempotent payments that are running or have an unknown outcome. */
+  private final Map<Long, Payment> undecidedPayments = new ConcurrentHashMap<>();
+
+  /** The sum of the hashes of the ledger's idempotent payments, less that of the feed's. */
+  private final LongAdder hashDifference = new LongAdder();
+
+  private final LongAdder feedPaymentCount = new LongAdder();
 
   public Ledger(Accounts accounts) {
     deltas = new AtomicLongArray(accounts.countAccounts());
@@ -42,17 +54,43 @@ public final class Ledger {
     for (int i = 0; i < payment.entryCount; i++) {
       deltas.addAndGet(payment.getAccountId(i), payment.getDelta(i, amount));
     }
-    // Reservoir sampling.
-    long count = commitCount.incrementAndGet();
-    long index =
-        count <= RECORD_SAMPLE_SIZE ? count - 1 : ThreadLocalRandom.current().nextLong(count);
+    long index = commitCount.getAndIncrement();
+    if (payment.api == PaymentApi.IDEMPOTENT) {
+      hashDifference.add(hashPayment(payment.recordId.number(), amount));
+      // Only the latest records still exist at the audit.
+      index %= RECORD_SAMPLE_SIZE;
+    } else if (index >= RECORD_SAMPLE_SIZE) {
+      // Reservoir sampling.
+      index = ThreadLocalRandom.current().nextLong(index + 1);
+    }
     if (index < RECORD_SAMPLE_SIZE) {
-      recordSample.set((int) index, payment.recordId);
+      recordSample.set((int) index, payment);
+    }
+  }
+
+  void recordIdempotentStart(Payment payment) {
+    payment.startNanos = System.nanoTime();
+    undecidedPayments.put(payment.recordId.number(), payment);
+  }
+
+  void recordKnownOutcome(Payment payment) {
+    if (payment.api == PaymentApi.IDEMPOTENT) {
+      undecidedPayments.remove(payment.recordId.number());
+    }
+  }
+
+  void recordFeedPayment(long recordNumber, long amount) {
+    feedPaymentCount.increment();
+    hashDifference.add(-hashPayment(recordNumber, amount));
+    Payment payment = undecidedPayments.get(recordNumber);
+    if (payment != null) {
+      payment.feedAmount = amount;
     }
   }
 
   void recordUnknownOutcome(Payment payment) {
     if (!unknownPayments.offer(payment)) {
+      undecidedPayments.remove(payment.recordId.number());
       recordViolation(
           "more than "
               + MAX_UNKNOWN_PAYMENTS
@@ -66,20 +104,48 @@ public final class Ledger {
     violationExamples.offer(description);
   }
 
-  /** Decides each payment whose outcome is still unknown, and returns their count. */
+  /**
+   * Decides each payment whose outcome is still unknown, and returns their count. The record of an
+   * idempotent payment may have expired, so that is only fenced, for {@link #reconcileWithFeed}.
+   */
   public int resolveUnknownOutcomes(Target target) {
     int count = unknownPayments.size();
     BoundedTasks tasks = new BoundedTasks(RESOLVE_CONCURRENCY);
     for (Payment payment : unknownPayments) {
       tasks.submitTask(
           () ->
-              payment.isOneShot
+              payment.api == PaymentApi.ONE_SHOT
                   ? resolveByResend(target, payment)
                   : resolveByRecord(target, payment));
     }
     tasks.awaitTasks();
     unknownPayments.clear();
     return count;
+  }
+
+  /**
+   * Takes the unknown outcomes of idempotent payments from the feed, and checks that it delivered
+   * exactly the committed payments. Call once the feed has passed {@link #resolveUnknownOutcomes}.
+   */
+  public void reconcileWithFeed() {
+    for (Payment payment : undecidedPayments.values()) {
+      if (payment.feedAmount != PaymentAttempt.DECLINED) {
+        recordCommit(payment, payment.feedAmount);
+      }
+    }
+    undecidedPayments.clear();
+    if (feedPaymentCount.sum() != getCommitCount() || hashDifference.sum() != 0) {
+      recordViolation(
+          "the feed's "
+              + feedPaymentCount.sum()
+              + " payments are not the "
+              + getCommitCount()
+              + " that were committed");
+    }
+  }
+
+  private static long hashPayment(long recordNumber, long amount) {
+    return HashCommon.murmurHash3(HashCommon.murmurHash3(recordNumber) + amount);
   }
 
   /** Once a committed transaction has locked the record, no earlier attempt can commit any more. */
@@ -94,7 +160,7 @@ public final class Ledger {
         .thenAccept(
             read -> {
               byte[] recordValue = read.recordValue();
-              if (recordValue != null) {
+              if (recordValue != null && payment.api == PaymentApi.TRANSACTION) {
                 recordCommit(payment, RecordId.decodeAmount(recordValue));
               }
             });
@@ -117,16 +183,28 @@ public final class Ledger {
     return IntStream.range(firstId, endId).mapToLong(deltas::get).toArray();
   }
 
-  /** Returns a uniform sample of the records of committed payments. */
-  public List<RecordId> getRecordSample() {
+  /**
+   * Returns a sample of the records of committed payments, without those that may expire before the
+   * {@link System#nanoTime()} {@code deadlineNanos}.
+   */
+  public List<RecordId> getRecordSample(long deadlineNanos) {
     return IntStream.range(0, RECORD_SAMPLE_SIZE)
         .mapToObj(recordSample::get)
         .filter(Objects::nonNull)
+        .filter(
+            payment ->
+                payment.api != PaymentApi.IDEMPOTENT
+                    || deadlineNanos - payment.startNanos < RecordId.IDEMPOTENT_TTL.toNanos())
+        .map(payment -> payment.recordId)
         .toList();
   }
 
   public long getCommitCount() {
     return commitCount.get();
+  }
+
+  public long getFeedPaymentCount() {
+    return feedPaymentCount.sum();
   }
 
   public long getViolationCount() {

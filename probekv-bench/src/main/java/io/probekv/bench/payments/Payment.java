@@ -6,6 +6,7 @@ import io.probekv.bench.driver.TargetTransaction;
 import io.probekv.bench.driver.TargetWriter;
 import io.probekv.protocol.Write;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The plan of one transaction that moves money.
@@ -34,11 +35,19 @@ public final class Payment {
 
   int lockTimeoutMs;
 
-  /** Whether it is one request without a read. */
-  boolean isOneShot;
+  PaymentApi api = PaymentApi.TRANSACTION;
 
   /** Set during execution, once an attempt has ended in {@code OUTCOME_UNKNOWN}. */
   boolean hadUnknownOutcome;
+
+  /** Of an idempotent payment: its {@link System#nanoTime()} before the first attempt. */
+  long startNanos;
+
+  /** Of an idempotent payment: its function's result, or null if this attempt has not run it. */
+  PaymentAttempt.@Nullable Result attemptResult;
+
+  /** Of an idempotent payment: the amount that the feed delivered while it was undecided. */
+  volatile long feedAmount = PaymentAttempt.DECLINED;
 
   /** Three values per entry: account id, factor and offset. */
   private final int[] entries = new int[3 * MAX_ENTRIES];
@@ -85,7 +94,9 @@ public final class Payment {
         writer.addToBalance(getAccountId(i), delta, i == 0 ? 0 : Write.NO_FLOOR);
       }
     }
-    writer.insertRecord(recordId, recordId.encodeValue(actualAmount));
+    if (api != PaymentApi.IDEMPOTENT) {
+      writer.insertRecord(recordId, recordId.encodeValue(actualAmount));
+    }
   }
 
   /** Sends or resends a one-shot payment. */
@@ -94,8 +105,17 @@ public final class Payment {
         options, recordId, writer -> writeEntries(writer, NO_BALANCES, amount));
   }
 
-  /** Takes the first locks. They include the record's, so that at most one attempt can commit. */
+  /**
+   * Takes the first locks. They include the record's, so that at most one attempt can commit,
+   * unless {@code runIdempotent} holds it already.
+   */
   CompletableFuture<TargetTransaction.FirstRead> lockFirstKeys(TargetTransaction transaction) {
+    if (api == PaymentApi.IDEMPOTENT) {
+      return (lockedCount == 0
+              ? CompletableFuture.completedFuture(0L)
+              : transaction.lockBalance(getAccountId(0)))
+          .thenApply(balance -> new TargetTransaction.FirstRead(balance, null));
+    }
     return lockedCount == 0
         ? transaction.lockRecord(recordId)
         : transaction.lockBalanceAndRecord(getAccountId(0), recordId);

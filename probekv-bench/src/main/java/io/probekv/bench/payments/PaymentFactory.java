@@ -64,9 +64,9 @@ public final class PaymentFactory {
         };
     if (mix.locksAllAccounts()) {
       payment.lockedCount = payment.entryCount;
-    } else if (mix.usesOneShot() && ONE_SHOT_TYPES.contains(type)) {
+    } else if (mix.api() == PaymentApi.ONE_SHOT && ONE_SHOT_TYPES.contains(type)) {
       payment.lockedCount = 0;
-      payment.isOneShot = true;
+      payment.api = PaymentApi.ONE_SHOT;
     }
     return payment;
   }
@@ -156,7 +156,12 @@ public final class PaymentFactory {
   }
 
   private Payment createEmptyPayment(String label, int payerId, long amount) {
-    return new Payment(label, new RecordId(payerId, nextRecordNumber.getAndIncrement()), amount);
+    Payment payment =
+        new Payment(label, new RecordId(payerId, nextRecordNumber.getAndIncrement()), amount);
+    if (mix.api() == PaymentApi.IDEMPOTENT) {
+      payment.api = PaymentApi.IDEMPOTENT;
+    }
+    return payment;
   }
 
   private int chooseMerchant(RandomGenerator random) {

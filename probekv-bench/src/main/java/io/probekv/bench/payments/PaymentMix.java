@@ -9,14 +9,13 @@ import java.util.Map;
  * @param shares relative weights; an absent type has weight 0
  * @param merchantSkew the Zipf exponent of merchants; 0 is uniform
  * @param locksAllAccounts replaces every add by an exclusive read and a write
- * @param usesOneShot sends each checkout, transfer and refund as one request of adds
  */
 public record PaymentMix(
     Accounts accounts,
     Map<PaymentType, Double> shares,
     double merchantSkew,
     boolean locksAllAccounts,
-    boolean usesOneShot) {
+    PaymentApi api) {
   /** The shares of the {@code payments} workload. */
   public static final Map<PaymentType, Double> DEFAULT_SHARES =
       Map.of(
@@ -38,7 +37,7 @@ public record PaymentMix(
       Map<PaymentType, Double> shares,
       double merchantSkew,
       boolean locksAllAccounts) {
-    this(accounts, shares, merchantSkew, locksAllAccounts, false);
+    this(accounts, shares, merchantSkew, locksAllAccounts, PaymentApi.TRANSACTION);
   }
 
   public double getShare(PaymentType type) {

@@ -1,6 +1,7 @@
 package io.probekv.bench.payments;
 
 import io.probekv.bench.driver.AccountKind;
+import io.probekv.bench.driver.RecordId;
 import io.probekv.bench.driver.Target;
 import io.probekv.bench.driver.TargetErrors;
 import io.probekv.bench.generator.ArrivalHandler;
@@ -57,7 +58,7 @@ public final class PaymentWorkload implements ArrivalHandler {
                   outcome -> recorder.recordPayment(type.getLabel(), outcome, arrivalNanos));
     }
     return TargetErrors.handleFailure(
-        completion, code -> recorder.recordFailure(code.name(), arrivalNanos));
+        completion, code -> recorder.recordFailure(type.getLabel(), code.name(), arrivalNanos));
   }
 
   /**
@@ -105,6 +106,7 @@ public final class PaymentWorkload implements ArrivalHandler {
             payment.mayShareConnection(),
             failure -> {
               recorder.countEvent(abortPrefix + failure.getCode(), arrivalNanos);
+              payment.attemptResult = null;
               payment.hadUnknownOutcome |= failure.getCode() == ErrorCode.OUTCOME_UNKNOWN;
               if (failure.getCode() == ErrorCode.DEADLOCK && forbidsDeadlocks) {
                 ledger.recordViolation(
@@ -112,19 +114,48 @@ public final class PaymentWorkload implements ArrivalHandler {
               }
             });
     CompletableFuture<PaymentAttempt.Result> completion =
-        payment.isOneShot
-            ? payment
-                .executeOneShot(target, options)
-                .thenApply(unused -> new PaymentAttempt.Result(payment.amount, 0, false))
-            : target.runTransaction(
-                options,
-                transaction -> new PaymentAttempt(payment, transaction, recorder).runAttempt());
+        switch (payment.api) {
+          case TRANSACTION ->
+              target.runTransaction(
+                  options,
+                  transaction -> new PaymentAttempt(payment, transaction, recorder).runAttempt());
+          case ONE_SHOT ->
+              payment
+                  .executeOneShot(target, options)
+                  .thenApply(unused -> new PaymentAttempt.Result(payment.amount, 0, false));
+          case IDEMPOTENT -> runIdempotent(payment, options, recorder);
+        };
     return completion.handle(
         (result, error) ->
             error == null ? recordResult(payment, result) : recordError(payment, error));
   }
 
+  /** A decline for insufficient funds is stored as a record with the amount {@code DECLINED}. */
+  private CompletableFuture<PaymentAttempt.Result> runIdempotent(
+      Payment payment, Target.Options options, RunRecorder recorder) {
+    ledger.recordIdempotentStart(payment);
+    return target
+        .runIdempotent(
+            options,
+            payment.recordId,
+            transaction ->
+                new PaymentAttempt(payment, transaction, recorder)
+                    .runAttempt()
+                    .thenApply(
+                        result -> {
+                          payment.attemptResult = result;
+                          return payment.recordId.encodeValue(result.amount());
+                        }))
+        .thenApply(
+            value -> {
+              PaymentAttempt.Result own = payment.attemptResult;
+              return new PaymentAttempt.Result(
+                  RecordId.decodeAmount(value), own == null ? 0 : own.minBalance(), own == null);
+            });
+  }
+
   private String recordResult(Payment payment, PaymentAttempt.Result result) {
+    ledger.recordKnownOutcome(payment);
     if (result.minBalance() < 0) {
       ledger.recordViolation(
           payment.recordId
@@ -154,6 +185,8 @@ public final class PaymentWorkload implements ArrivalHandler {
     }
     if (code == ErrorCode.OUTCOME_UNKNOWN || payment.hadUnknownOutcome) {
       ledger.recordUnknownOutcome(payment);
+    } else {
+      ledger.recordKnownOutcome(payment);
     }
     if (code == ErrorCode.CONDITION_FAILED) {
       return Metrics.DECLINED;

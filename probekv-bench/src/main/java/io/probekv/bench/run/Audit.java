@@ -1,13 +1,16 @@
 package io.probekv.bench.run;
 
 import io.probekv.bench.driver.Accounts;
+import io.probekv.bench.driver.ChangeFeed;
 import io.probekv.bench.driver.Dataset;
 import io.probekv.bench.driver.RecordId;
 import io.probekv.bench.payments.Ledger;
 import io.probekv.protocol.wire.Codec;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares every balance with its initial value plus the payments that all machines saw
@@ -16,11 +19,13 @@ import java.util.stream.IntStream;
 final class Audit {
   private static final Codec<Deltas> DELTAS_CODEC = Codec.of(Deltas.class);
   private static final Codec<AuditResult> RESULT_CODEC = Codec.of(AuditResult.class);
+  private static final long RECORD_READ_NANOS = TimeUnit.SECONDS.toNanos(20);
   private final Environment environment;
   private final Accounts accounts;
   private final int firstId;
   private final int endId;
   private final long[] initialBalances;
+  private @Nullable FeedConsumer feedConsumer;
 
   /**
    * One machine's net changes to another machine's partition of the accounts: the offset and the
@@ -70,9 +75,20 @@ final class Audit {
     }
   }
 
+  /** Call before the first payment, if this is the only machine. */
+  FeedConsumer startFeedConsumer(ChangeFeed feed, Ledger ledger) {
+    feedConsumer = new FeedConsumer(feed, accounts, ledger, initialBalances);
+    return feedConsumer;
+  }
+
   /** Call after this machine's transactions have ended. Returns the result of the whole fleet. */
   AuditResult checkLedger(Ledger ledger) {
     int resolvedCount = ledger.resolveUnknownOutcomes(environment.target());
+    if (feedConsumer != null) {
+      feedConsumer.awaitCommits();
+      ledger.reconcileWithFeed();
+    }
+    int sampledCount = checkRecords(ledger);
     long[] expected = initialBalances.clone();
     environment
         .fleet()
@@ -96,23 +112,36 @@ final class Audit {
             accounts.getBalanceKey(firstId + i) + " is " + actual[i] + ", below the floor of 0");
       }
     }
-    List<RecordId> sample = ledger.getRecordSample();
-    int missingCount = sample.size() - environment.dataset().countRecords(sample);
-    if (missingCount > 0) {
-      ledger.recordViolation(
-          missingCount + " of " + sample.size() + " sampled payment records are missing");
+    if (feedConsumer != null) {
+      feedConsumer.checkBalances(expected);
     }
     AuditResult local =
         new AuditResult(
             expected.length,
             ledger.getCommitCount(),
-            sample.size(),
+            ledger.getFeedPaymentCount(),
+            sampledCount,
             resolvedCount,
             ledger.getViolationCount(),
             ledger.getViolationExamples());
     return environment.fleet().gatherValues(RESULT_CODEC, local).stream()
         .reduce(AuditResult::mergeWith)
         .orElseThrow();
+  }
+
+  /** Returns the number of records that were checked. */
+  private int checkRecords(Ledger ledger) {
+    List<RecordId> sample = ledger.getRecordSample(System.nanoTime() + RECORD_READ_NANOS);
+    int missingCount = sample.size() - environment.dataset().countRecords(sample);
+    if (ledger.getRecordSample(System.nanoTime()).size() < sample.size()) {
+      // The read was so slow that some of the sample may have expired.
+      return checkRecords(ledger);
+    }
+    if (missingCount > 0) {
+      ledger.recordViolation(
+          missingCount + " of " + sample.size() + " sampled payment records are missing");
+    }
+    return sample.size();
   }
 
   private int getPartitionStart(int machineIndex) {

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
  * What the audit checked and found.
  *
  * @param payments committed payments, warm-up and search trials included
+ * @param feedPayments payments that the change feed delivered, if the workload consumes it
  * @param sampledRecords records of committed payments whose existence was checked
  * @param resolvedOutcomes payments whose outcome was still unknown when the run ended
  * @param examples descriptions of the first violations
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 public record AuditResult(
     long accounts,
     long payments,
+    long feedPayments,
     long sampledRecords,
     long resolvedOutcomes,
     long violations,
@@ -32,6 +34,7 @@ public record AuditResult(
     return new AuditResult(
         accounts + other.accounts,
         payments + other.payments,
+        feedPayments + other.feedPayments,
         sampledRecords + other.sampledRecords,
         resolvedOutcomes + other.resolvedOutcomes,
         violations + other.violations,

@@ -8,6 +8,7 @@ import java.util.TreeMap;
  * What one benchmark does.
  *
  * @param steps the measured intervals; if empty, the result is the highest rate within the SLO
+ * @param stopsOnMiss ends the steps as soon as one cannot meet the SLO any more
  * @param seconds the duration of the run that confirms a search's rate
  * @param firstTrialRate the rate at which a search starts
  */
@@ -19,6 +20,7 @@ public record BenchSettings(
     int warmupSeconds,
     int seconds,
     List<RateStep> steps,
+    boolean stopsOnMiss,
     double firstTrialRate,
     int trialSeconds,
     boolean skipLoad,

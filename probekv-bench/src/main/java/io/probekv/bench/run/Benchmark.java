@@ -1,5 +1,6 @@
 package io.probekv.bench.run;
 
+import io.probekv.bench.driver.ChangeFeed;
 import io.probekv.bench.generator.ArrivalHandler;
 import io.probekv.bench.measure.RunRecorder;
 import io.probekv.bench.measure.Schedule;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ public final class Benchmark {
   private final ScheduleRunner runner;
   private final ResultLog resultLog;
   private @Nullable RunRecorder lastRun;
+  private @Nullable Supplier<ChangeFeed> feedOpener;
 
   /** What a machine reports so that a mismatch is found before the load. */
   public record SharedSettings(String text) {}
@@ -65,6 +68,11 @@ public final class Benchmark {
 
   public Ledger getLedger() {
     return ledger;
+  }
+
+  /** Consumes and audits the feed that {@code opener} returns after the load. Needs one machine. */
+  public void setFeedOpener(Supplier<ChangeFeed> opener) {
+    feedOpener = opener;
   }
 
   /** Runs {@code scenario} on machine 0 beside the workload, in search trials too. */
@@ -111,6 +119,9 @@ public final class Benchmark {
     BenchReport.Load load = settings.skipLoad() ? new BenchReport.Load(0, 0) : loadDataset();
     scenarios.forEach(Scenario::prepareData);
     Audit audit = new Audit(environment, settings.mix().accounts(), !settings.skipLoad());
+    if (feedOpener != null) {
+      runner.setStartListener(audit.startFeedConsumer(feedOpener.get(), ledger)::setRecorder);
+    }
     boolean needsPeak =
         settings.steps().isEmpty() || settings.steps().stream().anyMatch(RateStep::percentOfPeak);
     double peakRate = needsPeak ? searchPeakRate() : 0;

@@ -180,7 +180,7 @@ public final class InterfaceBenchmark {
                   .apply(randoms.get(clientIndex))
                   .thenRun(() -> recorder.recordLatency(operation.name(), startNanos));
             },
-            code -> recorder.recordFailure(code.name(), System.nanoTime()));
+            code -> recorder.recordFailure(operation.name(), code.name(), System.nanoTime()));
     generator.startClients(clientCount);
     generator.awaitCompletion();
     LatencySummary latency = recorder.getStep(1).getLatency(operation.name());

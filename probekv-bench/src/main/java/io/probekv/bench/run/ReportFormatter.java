@@ -3,11 +3,15 @@ package io.probekv.bench.run;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.probekv.bench.measure.LatencySummary;
 import io.probekv.bench.measure.Metrics;
 import io.probekv.bench.measure.StepResult;
 import io.probekv.protocol.Printable;
 import java.util.Formatter;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /** Renders reports as text and as JSON. */
 public final class ReportFormatter {
@@ -35,25 +39,12 @@ public final class ReportFormatter {
     Formatter text = new Formatter(Locale.ROOT);
     text.format("%n%s, seed %d, %d s%n", report.workload(), report.seed(), total.seconds());
     report.steps().forEach(step -> text.format("  %s%n", formatStep(step)));
-    text.format(
-        "  %-22s %12s %9s %9s %9s %9s%n", "latency in ms", "count", "p50", "p99", "p99.9", "max");
-    total
-        .latency()
-        .forEach(
-            (name, latency) ->
-                text.format(
-                    "  %-22s %,12d %9.1f %9.1f %9.1f %9.1f%n",
-                    name,
-                    latency.count(),
-                    latency.p50Ms(),
-                    latency.p99Ms(),
-                    latency.p999Ms(),
-                    latency.maxMs()));
+    formatTypes(total, text);
     total
         .counters()
         .forEach(
             (name, count) -> {
-              if (name.contains(".")) {
+              if (name.contains(".") && !name.startsWith(Metrics.FAILED_TYPE_PREFIX)) {
                 text.format("  %-34s %,12d%n", name, count);
               }
             });
@@ -68,6 +59,28 @@ public final class ReportFormatter {
     return text + formatAudit(report.auditDetails());
   }
 
+  private static void formatTypes(StepResult total, Formatter text) {
+    text.format(
+        "  %-22s %12s %9s %9s %9s %9s %9s%n",
+        "latency in ms", "count", "p50", "p99", "p99.9", "max", "failed");
+    Map<String, LatencySummary> latencies = new TreeMap<>(total.latency());
+    total
+        .failedByType()
+        .keySet()
+        .forEach(name -> latencies.putIfAbsent(name, LatencySummary.EMPTY));
+    latencies.forEach(
+        (name, latency) ->
+            text.format(
+                "  %-22s %,12d %9.1f %9.1f %9.1f %9.1f %9s%n",
+                name,
+                latency.count(),
+                latency.p50Ms(),
+                latency.p99Ms(),
+                latency.p999Ms(),
+                latency.maxMs(),
+                Objects.toString(total.failedByType().get(name), "")));
+  }
+
   public static String formatAudit(AuditResult audit) {
     Formatter text = new Formatter(Locale.ROOT);
     text.format(
@@ -77,20 +90,17 @@ public final class ReportFormatter {
         audit.payments(),
         audit.resolvedOutcomes(),
         audit.violations());
+    if (audit.feedPayments() > 0) {
+      text.format("%n  The change feed delivered %,d payments.", audit.feedPayments());
+    }
     audit.examples().forEach(example -> text.format("%n  %s", Printable.escapeText(example)));
     return text.toString();
   }
 
   static String formatStep(StepResult step) {
-    if (step.counters().containsKey(Metrics.STOPPED_EARLY)) {
-      return String.format(
-          Locale.ROOT,
-          "%,9.0f/s offered: SLO missed, stopped early with a growing backlog",
-          step.rate());
-    }
     return String.format(
         Locale.ROOT,
-        "%,9.0f/s offered: SLO %-6s %,9.0f/s committed, p50 %.1f, p99 %.1f, p99.9 %.1f ms, %d failed, %.0f us CPU",
+        "%,9.0f/s offered: SLO %-6s %,9.0f/s committed, p50 %.1f, p99 %.1f, p99.9 %.1f ms, %d failed, %.0f us CPU%s",
         step.rate(),
         step.sloMet() ? "met" : "missed",
         step.committedPerS(),
@@ -98,6 +108,9 @@ public final class ReportFormatter {
         step.p99Ms(),
         step.p999Ms(),
         step.failed(),
-        step.serverCpuUsPerTxn());
+        step.serverCpuUsPerTxn(),
+        step.counters().containsKey(Metrics.STOPPED_EARLY)
+            ? ", stopped after " + step.seconds() + " s"
+            : "");
   }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Runs schedules on every machine of the fleet from a common start time, and merges their
@@ -32,6 +33,7 @@ final class ScheduleRunner {
   private final ArrivalHandler workload;
   private final List<Scenario> scenarios;
   private final SplittableRandom random;
+  private Consumer<RunRecorder> startListener = recorder -> {};
 
   /** The Unix time at which a machine was ready to start. */
   public record Ready(long epochMs) {}
@@ -65,6 +67,11 @@ final class ScheduleRunner {
             settings.seed() + ((long) environment.fleet().getMachineIndex() << 48));
   }
 
+  /** Calls {@code listener} with this machine's recorder before each run. */
+  void setStartListener(Consumer<RunRecorder> listener) {
+    startListener = listener;
+  }
+
   RunRecorder runSchedule(Schedule schedule, Observer observer) {
     Fleet fleet = environment.fleet();
     long readyEpochMs =
@@ -79,6 +86,7 @@ final class ScheduleRunner {
                 : LOCAL_START_DELAY_MS);
     RunRecorder local = new RunRecorder(schedule, startEpochMs);
     try {
+      startListener.accept(local);
       observer.observeStart(local);
       generateTraffic(local, observer);
     } catch (InterruptedException e) {
@@ -87,8 +95,12 @@ final class ScheduleRunner {
     } finally {
       observer.observeEnd(local);
     }
-    RunRecorder merged = new RunRecorder(schedule, startEpochMs);
-    fleet.gatherValues(SNAPSHOT_CODEC, local.createSnapshot()).forEach(merged::mergeSnapshot);
+    List<RunRecorder.Snapshot> snapshots =
+        fleet.gatherValues(SNAPSHOT_CODEC, local.createSnapshot());
+    int endSecond =
+        snapshots.stream().mapToInt(RunRecorder.Snapshot::endSecond).max().orElseThrow();
+    RunRecorder merged = new RunRecorder(schedule.truncateAt(endSecond), startEpochMs);
+    snapshots.forEach(merged::mergeSnapshot);
     return merged;
   }
 
@@ -105,9 +117,9 @@ final class ScheduleRunner {
           random,
           second -> recorder.getSchedule().getRate(second) * arrivalsPerFleetPayment);
       scenarios.forEach(scenario -> sources.add(scenario.startTraffic(recorder, random.split())));
-      if (!observeRun(recorder, observer, generator, meter)) {
+      observeRun(recorder, observer, generator, meter);
+      if (recorder.isCancelled()) {
         sources.forEach(TrafficSource::stopArrivals);
-        recorder.cancelRun();
       }
       for (TrafficSource source : sources) {
         source.awaitCompletion();
@@ -118,8 +130,7 @@ final class ScheduleRunner {
     }
   }
 
-  /** Returns whether the schedule ran to its end. */
-  private static boolean observeRun(
+  private static void observeRun(
       RunRecorder recorder, Observer observer, OpenLoopGenerator generator, UsageMeter meter)
       throws InterruptedException {
     int runSecond = 0;
@@ -130,11 +141,12 @@ final class ScheduleRunner {
                 + TimeUnit.SECONDS.toNanos(runSecond + 1L)
                 - System.nanoTime());
         if (!observer.observeSecond(recorder, runSecond, generator.getInFlightCount())) {
-          return false;
+          recorder.cancelRun(runSecond);
+          meter.markStepEnd();
+          return;
         }
       }
       meter.markStepEnd();
     }
-    return true;
   }
 }

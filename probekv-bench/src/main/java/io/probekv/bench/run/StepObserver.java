@@ -4,11 +4,13 @@ import io.probekv.bench.driver.AccountKind;
 import io.probekv.bench.driver.Accounts;
 import io.probekv.bench.measure.RunRecorder;
 import io.probekv.bench.measure.Schedule;
+import io.probekv.bench.measure.Slo;
 import io.probekv.bench.measure.TimelineEntry;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Reports the progress of a measured run on one machine, and starts its scheduled actions. */
 final class StepObserver implements ScheduleRunner.Observer {
@@ -63,7 +65,15 @@ final class StepObserver implements ScheduleRunner.Observer {
     if (action != null) {
       lastAction = lastAction.thenRunAsync(() -> action.accept(recorder));
     }
-    return true;
+    return !(settings.stopsOnMiss() && hasMissedSlo(recorder, runSecond));
+  }
+
+  /** The previous step counts too, because its slowest payments end after it. */
+  private static boolean hasMissedSlo(RunRecorder recorder, int runSecond) {
+    Schedule schedule = recorder.getSchedule();
+    int stepIndex = schedule.findStepIndex(runSecond);
+    return IntStream.rangeClosed(Math.max(1, stepIndex - 1), stepIndex)
+        .anyMatch(i -> Slo.isCertainlyMissed(recorder.getStep(i), schedule.getStep(i)));
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.wire.Codec;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +41,18 @@ class StepResultTest {
     assertThat(result.committed()).isEqualTo(1);
     assertThat(result.committedPerS()).isZero();
     assertThat(result.p50Ms()).isGreaterThan(5_900);
+  }
+
+  @Test
+  void countsFailuresByTypeAndByCause() {
+    RunRecorder recorder = new RunRecorder(SCHEDULE, 0);
+    long arrivalNanos = recorder.getStartNanos() + TimeUnit.SECONDS.toNanos(14);
+    recorder.recordFailure("checkout", "OVERLOADED", arrivalNanos);
+    recorder.recordFailure("group_transfer", "OVERLOADED", arrivalNanos);
+    recorder.recordFailure("group_transfer", "DEADLOCK", arrivalNanos);
+    StepResult result = summarizeRun(recorder);
+    assertThat(result.failedByType()).isEqualTo(Map.of("checkout", 1L, "group_transfer", 2L));
+    assertThat(result.failures()).isEqualTo(Map.of("DEADLOCK", 1L, "OVERLOADED", 2L));
   }
 
   /**

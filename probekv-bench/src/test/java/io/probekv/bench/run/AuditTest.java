@@ -9,6 +9,7 @@ import io.probekv.bench.fleet.Fleet;
 import io.probekv.bench.measure.RunRecorder;
 import io.probekv.bench.measure.Schedule;
 import io.probekv.bench.payments.Ledger;
+import io.probekv.bench.payments.PaymentApi;
 import io.probekv.bench.payments.PaymentFactory;
 import io.probekv.bench.payments.PaymentMix;
 import io.probekv.bench.payments.PaymentType;
@@ -30,6 +31,8 @@ class AuditTest {
           Arrays.stream(PaymentType.values()).collect(Collectors.toMap(type -> type, type -> 1.0)),
           0.99,
           false);
+  private static final PaymentMix IDEMPOTENT_MIX =
+      new PaymentMix(ACCOUNTS, MIX.shares(), 0.99, false, PaymentApi.IDEMPOTENT);
 
   @ParameterizedTest
   @CsvSource({
@@ -94,10 +97,48 @@ class AuditTest {
             Map.of(PaymentType.CHECKOUT, 2.0, PaymentType.REFUND, 1.0),
             0.99,
             false,
-            true);
+            PaymentApi.ONE_SHOT);
 
     assertThat(runAndAudit(new InMemoryTarget(ACCOUNTS, fault, retries), mix).formatVerdict())
         .isEqualTo(expectedVerdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NONE,true",
+    "COMMIT_BUT_REPORT_UNKNOWN,true",
+    "COMMIT_BUT_REPORT_UNKNOWN,false",
+    "ABORT_BUT_REPORT_UNKNOWN,true",
+    "ABORT_BUT_REPORT_UNKNOWN,false"
+  })
+  void takesUnknownOutcomesFromTheFeedAfterTheirRecordsExpired(Fault fault, boolean retries) {
+    AuditResult result = runAndAudit(new InMemoryTarget(ACCOUNTS, fault, retries), IDEMPOTENT_MIX);
+
+    assertThat(result.examples()).isEmpty();
+    assertThat(result.payments()).isGreaterThan(2_000).isEqualTo(result.feedPayments());
+    assertThat(result.sampledRecords()).isEqualTo(result.payments());
+    assertThat(result.resolvedOutcomes() > 0).isEqualTo(!retries);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "LOSE_COMMIT,NONE,payments are not the",
+    "LOSE_RECORD,NONE,records are missing",
+    "APPLY_RESENDS_AGAIN,NONE,payments are not the",
+    "COMMIT_BUT_REPORT_ABORT,NONE,reported as aborted",
+    "NONE,LOSE_COMMIT,feed's",
+    "NONE,REPEAT_COMMIT,feed's",
+    "NONE,LOSE_BALANCE_WRITE,is not one whole payment",
+    "NONE,REORDER_COMMIT,is outside the timestamps",
+    "NONE,OMIT_TTL,without a TTL",
+    "NONE,FAIL_POLL,did not reach the last commit"
+  })
+  void failsWhenIdempotentPaymentsOrTheirFeedAreFaulty(
+      Fault fault, InMemoryFeed.Fault feedFault, String expectedText) {
+    AuditResult result =
+        runAndAudit(new InMemoryTarget(ACCOUNTS, fault, true, feedFault), IDEMPOTENT_MIX);
+
+    assertThat(result.examples()).anyMatch(example -> example.contains(expectedText));
   }
 
   private static AuditResult runAndAudit(InMemoryTarget target, PaymentMix mix) {
@@ -114,6 +155,9 @@ class AuditTest {
             ACCOUNTS,
             true);
     Ledger ledger = new Ledger(ACCOUNTS);
+    if (mix.api() == PaymentApi.IDEMPOTENT) {
+      audit.startFeedConsumer(target.getFeed(), ledger);
+    }
     PaymentWorkload workload =
         new PaymentWorkload(target, new PaymentFactory(mix, 1), ledger, false);
     RunRecorder recorder =
@@ -122,6 +166,9 @@ class AuditTest {
     Random random = new Random(1);
     for (int i = 0; i < 5_000; i++) {
       workload.handleArrival(random, System.nanoTime(), recorder).join();
+    }
+    if (mix.api() == PaymentApi.IDEMPOTENT) {
+      target.expireRecords();
     }
     return audit.checkLedger(ledger);
   }

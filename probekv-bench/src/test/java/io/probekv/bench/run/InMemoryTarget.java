@@ -2,6 +2,7 @@ package io.probekv.bench.run;
 
 import io.probekv.bench.driver.Accounts;
 import io.probekv.bench.driver.Dataset;
+import io.probekv.bench.driver.KeyWriter;
 import io.probekv.bench.driver.RecordId;
 import io.probekv.bench.driver.Retries;
 import io.probekv.bench.driver.Target;
@@ -9,6 +10,9 @@ import io.probekv.bench.driver.TargetTransaction;
 import io.probekv.bench.driver.TargetWriter;
 import io.probekv.client.ProbeKvException;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.IdempotencyRecord;
+import io.probekv.protocol.Write;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,13 +44,30 @@ final class InMemoryTarget implements Target, Dataset {
   private final long[] balances;
   private final Map<RecordId, byte[]> records = new HashMap<>();
   private final Set<RecordId> declinedIds = new HashSet<>();
+  private final Set<RecordId> expiredIds = new HashSet<>();
+  private final InMemoryFeed feed;
   private int commitCount;
 
   InMemoryTarget(Accounts accounts, Fault fault, boolean retries) {
+    this(accounts, fault, retries, InMemoryFeed.Fault.NONE);
+  }
+
+  InMemoryTarget(Accounts accounts, Fault fault, boolean retries, InMemoryFeed.Fault feedFault) {
+    feed = new InMemoryFeed(feedFault);
     this.accounts = accounts;
     this.fault = fault;
     this.retries = retries;
     balances = new long[accounts.countAccounts()];
+  }
+
+  /** Returns the feed of the commits of {@link #runIdempotent}. */
+  InMemoryFeed getFeed() {
+    return feed;
+  }
+
+  /** Hides the present records from transactions. */
+  synchronized void expireRecords() {
+    expiredIds.addAll(records.keySet());
   }
 
   synchronized int getRecordCount() {
@@ -74,6 +95,20 @@ final class InMemoryTarget implements Target, Dataset {
           }
           return CompletableFuture.completedFuture(true);
         });
+  }
+
+  @Override
+  public CompletableFuture<byte[]> runIdempotent(
+      Options options,
+      RecordId recordId,
+      Function<TargetTransaction, CompletableFuture<byte[]>> body) {
+    return runTransaction(
+        options,
+        transaction ->
+            records.containsKey(recordId) && fault != Fault.APPLY_RESENDS_AGAIN
+                ? CompletableFuture.completedFuture(records.get(recordId))
+                : body.apply(transaction)
+                    .thenApply(value -> ((Attempt) transaction).storeResult(recordId, value)));
   }
 
   private synchronized <T> CompletableFuture<T> runAttempt(
@@ -120,12 +155,28 @@ final class InMemoryTarget implements Target, Dataset {
     private final Map<Integer, Long> puts = new HashMap<>();
     private final Map<Integer, Long> adds = new HashMap<>();
     private final Map<RecordId, byte[]> inserts = new HashMap<>();
+    private final List<Write> feedWrites = new ArrayList<>();
     private boolean crossesFloor;
+
+    byte[] storeResult(RecordId recordId, byte[] value) {
+      inserts.put(recordId, value);
+      KeyWriter writer = new KeyWriter(accounts, feedWrites::add);
+      puts.forEach(writer::putBalance);
+      adds.forEach((id, delta) -> writer.addToBalance(id, delta, Write.NO_FLOOR));
+      feedWrites.add(
+          new IdempotencyRecord(
+                  RecordId.encodeDigest(recordId.number()),
+                  IdempotencyRecord.ResultType.BYTES,
+                  value)
+              .toWrite(accounts.getRecordKey(recordId), RecordId.IDEMPOTENT_TTL.toMillis()));
+      return value;
+    }
 
     @Override
     public CompletableFuture<FirstRead> lockBalanceAndRecord(int accountId, RecordId recordId) {
       return CompletableFuture.completedFuture(
-          new FirstRead(balances[accountId], records.get(recordId)));
+          new FirstRead(
+              balances[accountId], expiredIds.contains(recordId) ? null : records.get(recordId)));
     }
 
     @Override
@@ -165,6 +216,9 @@ final class InMemoryTarget implements Target, Dataset {
         adds.forEach(
             (id, delta) -> balances[id] += active == Fault.APPLY_ADDS_TWICE ? 2 * delta : delta);
         records.putAll(active == Fault.LOSE_RECORD ? Map.of() : inserts);
+        if (!feedWrites.isEmpty()) {
+          feed.appendCommit(feedWrites);
+        }
       }
       switch (active) {
         case COMMIT_BUT_REPORT_ABORT ->

@@ -7,8 +7,8 @@ import io.probekv.bench.run.InterfaceBenchmark;
 import io.probekv.bench.run.ReportFormatter;
 import io.probekv.cli.cluster.ClusterOptions;
 import io.probekv.cli.cluster.ClusterSettings;
-import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.cli.common.TlsOptions;
+import io.probekv.client.ClientOptions;
 import io.probekv.server.command.OptionChecks;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -79,6 +79,13 @@ public final class BenchCommand implements Callable<Integer> {
   @Nullable Path directory;
 
   @Option(
+      names = "--server-launcher",
+      paramLabel = "FILE",
+      description =
+          "The bin/probekv of another build, whose servers form the local cluster (default: this build).")
+  @Nullable Path serverLauncher;
+
+  @Option(
       names = "--fault",
       paramLabel = "SECOND:ACTION:SERVER",
       split = ",",
@@ -98,17 +105,19 @@ public final class BenchCommand implements Callable<Integer> {
     if (!ownsCluster) {
       rejectClusterOptions();
     }
+    validateCombinations(ownsCluster);
     List<Fault> faults = parseFaults(settings);
+    ClusterSettings clusterSettings = clusterOptions.toSettings();
+    ClientOptions clientOptions = tlsOptions.createClientOptions();
     try (PrintWriter results =
             new PrintWriter(
                 resultFile == null ? Writer.nullWriter() : Files.newBufferedWriter(resultFile),
                 true);
-        LocalCluster cluster = ownsCluster ? startCluster() : null;
+        BenchCluster cluster = ownsCluster ? new BenchCluster(directory, clientOptions) : null;
         TargetResources resources =
-            new TargetResources(
-                targetOptions,
-                cluster == null ? addresses : cluster.getConnectString(),
-                tlsOptions.createClientOptions())) {
+            cluster == null
+                ? new TargetResources(targetOptions, addresses, clientOptions)
+                : startCluster(cluster, clusterSettings)) {
       if (workload == Workload.INTERFACES) {
         return runInterfaces(settings, resources);
       }
@@ -121,8 +130,12 @@ public final class BenchCommand implements Callable<Integer> {
                   this::printProgress,
                   results::println));
       scenarioInstaller.accept(benchmark, resources);
+      if (workload == Workload.PAYMENTS_PRODUCTION) {
+        benchmark.setFeedOpener(resources::openChangeFeed);
+      }
       for (Fault fault : faults) {
-        fault.scheduleOn(benchmark, Objects.requireNonNull(cluster), this::printProgress);
+        fault.scheduleOn(
+            benchmark, Objects.requireNonNull(cluster).getServers(), this::printProgress);
       }
       BenchReport report = benchmark.runBenchmark();
       printReport(ReportFormatter.formatText(report), ReportFormatter.formatJson(report));
@@ -161,7 +174,7 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private void rejectClusterOptions() {
-    List<String> names = new ArrayList<>(List.of("--dir", "--fault"));
+    List<String> names = new ArrayList<>(List.of("--dir", "--fault", "--server-launcher"));
     CommandSpec.forAnnotatedObject(new ClusterOptions())
         .options()
         .forEach(option -> names.add(option.longestName()));
@@ -173,12 +186,32 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private LocalCluster startCluster() throws IOException {
-    ClusterSettings settings = clusterOptions.toSettings();
+  private void validateCombinations(boolean ownsCluster) {
+    if (serverLauncher != null && (directory != null || !faultTexts.isEmpty())) {
+      throw new IllegalArgumentException("--server-launcher excludes --dir and --fault");
+    }
+    if (rateOptions.stopsOnMiss && fleetOptions.machineCount > 1) {
+      throw new IllegalArgumentException("--stop-on-miss excludes --machines");
+    }
+    if (workload != Workload.PAYMENTS_PRODUCTION) {
+      return;
+    }
+    if (targetOptions.kind != TargetOptions.Kind.PROBEKV || fleetOptions.machineCount > 1) {
+      throw new IllegalArgumentException(
+          "--workload payments-production needs --target probekv and --machines 1");
+    }
+    if (!ownsCluster && !tlsOptions.hasCredentials()) {
+      throw new IllegalArgumentException(
+          "--workload payments-production with --connect needs --tls-dir");
+    }
+  }
+
+  private TargetResources startCluster(BenchCluster cluster, ClusterSettings settings)
+      throws IOException {
     printProgress("Starting " + settings.serverCount() + " servers");
-    return directory == null
-        ? LocalCluster.startTemporary(settings)
-        : LocalCluster.start(directory, settings);
+    cluster.startServers(settings, serverLauncher, workload == Workload.PAYMENTS_PRODUCTION);
+    return new TargetResources(
+        targetOptions, cluster.getServers().getConnectString(), cluster.getClientOptions());
   }
 
   private void printReport(String text, String jsonLine) {

@@ -78,7 +78,7 @@ final class DataOptions {
             OptionChecks.requireRange("--shares " + type.getLabel(), weight, 0, 1_000_000));
     PaymentMix mix =
         new PaymentMix(
-            accounts, weights, merchantSkew, defaults.locksAllAccounts(), defaults.usesOneShot());
+            accounts, weights, merchantSkew, defaults.locksAllAccounts(), defaults.api());
     if (!Double.isFinite(mix.computeArrivalsPerPayment())) {
       throw new IllegalArgumentException(
           "--shares needs a positive weight for a type other than balance_read");

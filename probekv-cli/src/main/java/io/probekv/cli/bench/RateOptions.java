@@ -31,6 +31,11 @@ final class RateOptions {
   List<String> rates = new ArrayList<>();
 
   @Option(
+      names = "--stop-on-miss",
+      description = "End the steps of --rate as soon as one cannot meet the SLO any more.")
+  boolean stopsOnMiss;
+
+  @Option(
       names = "--seconds",
       paramLabel = "S",
       description = "Measured duration (default: 20; interfaces: 2 per operation).")
@@ -89,6 +94,9 @@ final class RateOptions {
         .mapToDouble(step -> Math.max(step.startRate(), step.endRate()))
         .max()
         .ifPresent(maxRate -> OptionChecks.requireRange("--rate", maxRate, 1, MAX_RATE));
+    if (stopsOnMiss && steps.isEmpty()) {
+      throw new IllegalArgumentException("--stop-on-miss needs --rate");
+    }
     OptionChecks.requireRange("--rate step count", steps.size(), 0, MAX_STEPS);
     OptionChecks.requireRange(
         "--rate total seconds",
@@ -103,6 +111,7 @@ final class RateOptions {
         warmupSeconds,
         stepSeconds,
         steps,
+        stopsOnMiss,
         firstRate,
         trialSeconds,
         data.skipLoad,

@@ -1,8 +1,10 @@
 package io.probekv.cli.bench;
 
 import io.probekv.bench.driver.Accounts;
+import io.probekv.bench.driver.ChangeFeed;
 import io.probekv.bench.driver.KeyValueTarget;
 import io.probekv.bench.driver.Namespace;
+import io.probekv.bench.driver.ProbeKvChangeFeed;
 import io.probekv.bench.driver.ProbeKvDataset;
 import io.probekv.bench.driver.ProbeKvKeyValueTarget;
 import io.probekv.bench.driver.ProbeKvTarget;
@@ -52,8 +54,17 @@ final class TargetResources implements AutoCloseable {
 
   /** Returns a new Java client, which is closed with these resources. */
   ProbeKvClient connectClient() {
+    return connectClient(options.threadCount);
+  }
+
+  /** Returns a subscription on a client of its own, as a separate consumer would have. */
+  ChangeFeed openChangeFeed() {
+    return new ProbeKvChangeFeed(connectClient(1));
+  }
+
+  private ProbeKvClient connectClient(int threadCount) {
     ProbeKvClient connected =
-        ProbeKvClient.connect(addresses, clientOptions.withThreadCount(options.threadCount));
+        ProbeKvClient.connect(addresses, clientOptions.withThreadCount(threadCount));
     closeActions.push(connected::close);
     return connected;
   }

@@ -1,6 +1,7 @@
 package io.probekv.cli.bench;
 
 import io.probekv.bench.driver.Accounts;
+import io.probekv.bench.payments.PaymentApi;
 import io.probekv.bench.payments.PaymentMix;
 import io.probekv.bench.payments.PaymentType;
 import java.util.Locale;
@@ -11,6 +12,7 @@ enum Workload {
   PAYMENTS,
   PAYMENTS_LOCKING,
   PAYMENTS_ONE_SHOT,
+  PAYMENTS_PRODUCTION,
   PAYMENTS_UNIFORM,
   HOT_KEY,
   ORDERED_LOCKING,
@@ -40,7 +42,11 @@ enum Workload {
               shares,
               0.99,
               this == PAYMENTS_LOCKING,
-              this == PAYMENTS_ONE_SHOT);
+              switch (this) {
+                case PAYMENTS_ONE_SHOT -> PaymentApi.ONE_SHOT;
+                case PAYMENTS_PRODUCTION -> PaymentApi.IDEMPOTENT;
+                default -> PaymentApi.TRANSACTION;
+              });
     };
   }
 

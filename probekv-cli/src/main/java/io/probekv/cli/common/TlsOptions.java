@@ -15,6 +15,10 @@ public final class TlsOptions {
           "A user's directory with ca.crt, tls.crt and tls.key (default: $PROBEKV_TLS_DIR, or no TLS).")
   @Nullable Path tlsDirectory;
 
+  public boolean hasCredentials() {
+    return tlsDirectory != null;
+  }
+
   public ClientOptions createClientOptions() {
     return tlsDirectory == null
         ? ClientOptions.DEFAULT

@@ -22,6 +22,9 @@ class BenchOptionsTest {
     "--machines 2,--machines needs --connect",
     "--fault 3:kill:1,--fault needs --rate",
     "--rate 10 --fault 3:kill:4,--fault server 4 is outside",
+    "--stop-on-miss,--stop-on-miss needs --rate",
+    "--server-launcher other --dir data,--server-launcher excludes --dir",
+    "--workload payments-production --target resp,needs --target probekv",
     "--target postgres,--postgres-url",
     "--target postgres --workload cycles,'does not run payments-one-shot, cycles'"
   })
