@@ -157,6 +157,7 @@ class LocalCluster:
         return self.start_command(
             *("server", "--data-dir", server["data_dir"], "--zone", server["zone"], "--listen", server["address"]),
             *("--loops", 1, "--exit-with-pid", os.getpid(), *options),
+            *(["--standalone"] if len(self.servers) == 1 else []),
             java_options=f"-Xms256m -Xmx{heap_mb}m",
             environment=environment,
         )

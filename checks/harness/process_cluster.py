@@ -30,7 +30,6 @@ class Server:
         self.disk_directory = cluster.root / f"disk-{number}"
         self.data_directory = self.disk_directory / "data"
         self.counter_directory = cluster.counter_root / str(number)
-        self.state_directory = cluster.root / f"state-{number}"
         self.blocked_peers_file = cluster.root / f"blocked-{number}"
         self.log_file = cluster.root / f"server-{number}.log"
         self.loop_count, self.heap_mb, self.is_mounted = 1, 512, False
@@ -50,10 +49,13 @@ class Server:
             *("--sync-counter-dir", self.counter_directory, "--blocked-peers-file", self.blocked_peers_file),
             *(["--advertise", self.address] if self.address != listen_address else []),
             *(["--seeds", seeds] if seeds else []),
+            # Earlier releases lack the option.
+            *(["--standalone"] if len(self.cluster.servers) == 1 and self.cluster.launcher == get_launcher() else []),
             *self.cluster.server_options,
             *(name if value is None else f"{name}={value}" for name, value in self.options.items()),
         ]
-        overrides = {"XDG_STATE_HOME": str(self.state_directory), **self.environment, **environment}
+        # Release 1.1.0 records a cluster's growth there. A new directory for each start emulates a restored machine.
+        overrides = {"XDG_STATE_HOME": tempfile.mkdtemp(dir=self.cluster.root), **self.environment, **environment}
         variables = create_environment(f"-Xms{self.cluster.initial_heap_mb}m -Xmx{self.heap_mb}m", overrides)
         with self.log_file.open("ab") as log:
             self.process = subprocess.Popen(

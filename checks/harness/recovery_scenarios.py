@@ -2,12 +2,10 @@
 
 import collections
 import os
-import shutil
-import signal
 import threading
 import time
 
-from checks.harness.process_cluster import ProcessCluster, Server, try_command, wait_for_reply, write_keys
+from checks.harness.process_cluster import ProcessCluster, Server, has_keys, try_command, wait_for_reply
 from checks.harness.script import IS_CONTROL, Result, log_event, require_setup, wait_until
 
 
@@ -27,45 +25,33 @@ def count_moves(cluster: ProcessCluster, group_id: int) -> int:
     return sum(count_log_lines(server, f"Moving group {group_id} ") for server in cluster.servers.values())
 
 
-def grow_to_three_voters(cluster: ProcessCluster, crash_delay_seconds: float) -> None:
-    """Joins server 3, and kills server 2 crash_delay_seconds after the leader of shard 1 appends the promotion."""
-    if cluster.get_status()["shards"][1]["leader_id"] != 1:
-        cluster[2].stop(signal.SIGTERM)
-        cluster[2].start().wait_until_ready()
-    require_setup(cluster.get_status()["shards"][1]["leader_id"] == 1, "server 1 does not lead shard 1")
-    cluster.create_server("c").start()
-    require_setup(
-        wait_until(lambda: count_log_lines(cluster[1], "promotes learner 3 of group 1"), 60, 0.002),
-        "server 1 did not promote server 3",
-    )
-    time.sleep(crash_delay_seconds)
-    cluster[2].stop()
-    require_setup(
-        wait_until(lambda: len(cluster.get_status()["shards"][1]["replicas"]) == 3, 20), "server 3 was not promoted"
-    )
+def create_old_cluster(zones: str, *server_options: object) -> ProcessCluster:
+    """Returns a cluster of one shard that starts on the previous release, which can grow from one or two servers."""
+    cluster = ProcessCluster(zones, 1, "--no-balancing", *server_options)
+    cluster.launcher = os.environ["OLD_LAUNCHER"]
+    return cluster
 
 
-def restore_volume_from_before_growth(cluster: ProcessCluster) -> None:
-    """Grows one server with the keys "old" to three with the keys "current", and stops the first on its old volume.
+def join_without_replicas(cluster: ProcessCluster, zone: str) -> Server:
+    """Returns a stopped server that has joined, and whose reports have never reached server 1."""
+    server = cluster.create_server(zone)
+    server.block_peers([1])
+    server.start()
+    require_setup(wait_until(lambda: count_log_lines(server, "Running as server"), 40), "the server did not join")
+    server.stop()
+    server.block_peers([])
+    return server
 
-    Renaming the directory emulates an image, because its files keep their change times.
-    """
-    first, image = cluster[1], cluster.root / "image"
-    write_keys(first, "old")
-    first.stop(signal.SIGTERM)
-    first.data_directory.rename(image)
-    shutil.copytree(image, first.data_directory)
-    first.start().wait_until_ready()
-    for zone in "bc":
-        cluster.join_server(zone)
-    require_setup(
-        wait_until(lambda: all(len(shard["replicas"]) == 3 for shard in cluster.get_status()["shards"]), 60),
-        "the groups did not get three voters",
-    )
-    write_keys(first, "current")
-    first.erase_disk()
-    first.delete_sync_counter()
-    image.rename(first.data_directory)
+
+def migrate_keys(source: ProcessCluster, value: str) -> bool:
+    """Returns whether a backup of source gives a new cluster of three servers the keys with value."""
+    backup_file = source.root / "cluster.backup"
+    source.run_checked("backup", backup_file)
+    for server in source.list_servers():
+        server.stop()
+    with ProcessCluster("abc", 3, port_offset=100) as target:
+        target.run_checked("restore", backup_file)
+        return has_keys(target[2], value)
 
 
 def write_padding(server: Server, key: str) -> None:
