@@ -20,7 +20,8 @@ public enum SeedRange {
   RAFT_MOVES(-1, "raft: negative", "Long absences during splits and moves"),
   RAFT_POWER_LOSS(10_000, "raft: from 10000", "All servers lose power at once"),
   RAFT_IDENTITY_FAULTS(20_000, "raft: from 20000", "Duplicate processes"),
-  RAFT_QUORUM_LOSS(20_001, "raft: from 20000, 1 modulo 4", "A quorum loses its disks");
+  RAFT_QUORUM_LOSS(20_001, "raft: from 20000, 1 modulo 4", "A quorum loses its disks"),
+  RAFT_LOST_ACKNOWLEDGEMENTS(1_000_000, "raft: from 10^6", "An old disk beside an unsynced leader");
 
   private final long firstSeed;
   private final String seeds;
@@ -50,7 +51,7 @@ public enum SeedRange {
       case SLOW_COORDINATORS, REPEATS -> seed / firstSeed == 1;
       case ACCEPTED_LOSS -> seed >= firstSeed && seed < EARLY_RELEASE.firstSeed;
       case EARLY_RELEASE -> seed >= firstSeed || seed <= -firstSeed;
-      case RAFT_POWER_LOSS, RAFT_IDENTITY_FAULTS -> seed >= firstSeed;
+      case RAFT_POWER_LOSS, RAFT_IDENTITY_FAULTS, RAFT_LOST_ACKNOWLEDGEMENTS -> seed >= firstSeed;
       case RAFT_QUORUM_LOSS -> seed >= firstSeed && seed % 4 == 1;
     };
   }

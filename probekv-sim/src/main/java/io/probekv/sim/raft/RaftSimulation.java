@@ -64,6 +64,8 @@ final class RaftSimulation {
     if (losesQuorum) {
       commitToEachSlot();
     }
+    boolean losesAcknowledgements =
+        SeedRange.RAFT_LOST_ACKNOWLEDGEMENTS.containsSeed(simulator.getSeed());
     List<Consumer<RaftServer>> faults = selectFaults();
     double faultProbability = 0.003 * (1 << random.nextInt(5));
     double changeProbability = 0.02 * random.nextInt(4);
@@ -86,6 +88,9 @@ final class RaftSimulation {
       }
       if (duplicate != null && simulator.drawBoolean(0.03)) {
         rerouteLink(duplicate);
+      }
+      if (losesAcknowledgements && simulator.drawBoolean(0.02) && isFullyReplicated()) {
+        lostDiskCount += new LostAcknowledgementFault(cluster, slot).tryInject() ? 1 : 0;
       }
       if (losesQuorum && step > STEP_COUNT / 2) {
         loseQuorumOfDisks(slot);

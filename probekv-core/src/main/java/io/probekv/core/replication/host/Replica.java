@@ -291,7 +291,7 @@ final class Replica
     } else if (message instanceof RaftMessage.VoteReply reply) {
       elector.handleVoteReply(from, reply);
     } else if (message instanceof RaftMessage.RecoveryRequest request) {
-      discardResponses(from, request.nonce());
+      discardResponses(from, Recovery.getClaimId(request.nonce()));
       responder.handleRecoveryRequest(from, request);
     } else if (message instanceof RaftMessage.RecoveryReply reply && recovery != null) {
       recovery.handleReply(from, reply);

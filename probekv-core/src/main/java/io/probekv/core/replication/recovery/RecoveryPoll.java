@@ -46,6 +46,14 @@ final class RecoveryPoll {
   private final Map<Integer, RecoveryReply> replies = new TreeMap<>();
   private final Map<Integer, Long> replyTimesMs = new TreeMap<>();
 
+  /** The servers that had recorded the claim when the current round started. */
+  private final Set<Integer> claimHolderIds = new TreeSet<>();
+
+  /** The servers whose entry in {@link #replies} is from an earlier round. */
+  private final Set<Integer> outdatedReplyIds = new TreeSet<>();
+
+  private boolean isClaimConfirmed;
+
   /** Members of the surviving logs that have since left the group and the cluster. */
   private final Set<Integer> deletedServerIds = new TreeSet<>();
 
@@ -66,6 +74,7 @@ final class RecoveryPoll {
 
   void recordReply(int from, RecoveryReply reply) {
     replies.put(from, reply);
+    outdatedReplyIds.remove(from);
     recordContact(from);
   }
 
@@ -75,6 +84,30 @@ final class RecoveryPoll {
 
   void clearReplies() {
     replies.clear();
+    claimHolderIds.clear();
+    isClaimConfirmed = false;
+  }
+
+  /** Requires a new reply from every member. The earlier ones still name the members. */
+  void startRound() {
+    claimHolderIds.addAll(replies.keySet());
+    outdatedReplyIds.addAll(replies.keySet());
+  }
+
+  boolean hasAnsweredRound(int serverId) {
+    return replies.containsKey(serverId) && !outdatedReplyIds.contains(serverId);
+  }
+
+  /**
+   * Returns whether all members that answered this complete round, or an earlier one, had recorded
+   * the claim before that round started. Later members learn it from their leader.
+   */
+  boolean tryConfirmClaim() {
+    isClaimConfirmed |=
+        getRequiredMembers().keySet().stream()
+            .filter(this::hasAnsweredRound)
+            .allMatch(claimHolderIds::contains);
+    return isClaimConfirmed;
   }
 
   /**
@@ -256,7 +289,7 @@ final class RecoveryPoll {
 
   List<Integer> listUnresponsiveMembers() {
     return getRequiredMembers().keySet().stream()
-        .filter(serverId -> serverId != context.serverId && !replies.containsKey(serverId))
+        .filter(serverId -> serverId != context.serverId && !hasAnsweredRound(serverId))
         .toList();
   }
 
