@@ -1,5 +1,6 @@
 package io.probekv.sim.fault;
 
+import io.probekv.protocol.wire.Tag;
 import static java.util.Objects.requireNonNull;
 
 import io.probekv.protocol.peer.PeerMessage;
@@ -71,13 +72,14 @@ final class MessageTriggers {
     return state.triggers.isEmpty() || state.triggers.remove().test(envelope);
   }
 
+  /** Sorts by tag, so that renaming a message changes no run. */
   private static List<Class<?>> listRecordTypes(Class<?> type) {
     return type.isRecord()
         ? List.of(type)
         : Arrays.stream(type.getPermittedSubclasses())
             .flatMap(subtype -> listRecordTypes(subtype).stream())
             .distinct()
-            .sorted(Comparator.comparing(Class::getName))
+            .sorted(Comparator.comparingInt(record -> record.getAnnotation(Tag.class).value()))
             .toList();
   }
 }
