@@ -10,14 +10,13 @@ import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.MalformedMessageException;
+import io.probekv.protocol.wire.Variants;
 import io.probekv.protocol.wire.WireReader;
 import io.probekv.protocol.wire.WireWriter;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -40,7 +39,7 @@ public class CodecFuzzTest {
       CODECS.forEach(codec -> decodedTypes.add(checkRoundTrip(codec, input)));
     }
     assertThat(decodedTypes)
-        .contains(listRecords(TxnRequest.class).toArray(Class<?>[]::new))
+        .contains(Variants.listVariants(TxnRequest.class).toArray(Class<?>[]::new))
         .contains(MalformedMessageException.class);
   }
 
@@ -52,12 +51,6 @@ public class CodecFuzzTest {
     assertThatThrownBy(() -> Handshake.read(new WireReader(output.toByteArray())))
         .hasMessage(
             "protocol version 99 is not supported; expected 2 from a client or 6 from a server");
-  }
-
-  private static Stream<Class<?>> listRecords(Class<?> type) {
-    return type.isRecord()
-        ? Stream.of(type)
-        : Arrays.stream(type.getPermittedSubclasses()).flatMap(CodecFuzzTest::listRecords);
   }
 
   public static void fuzzerTestOneInput(byte[] input) {

@@ -4,6 +4,7 @@ import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
+import io.probekv.protocol.wire.Variants;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
@@ -11,11 +12,9 @@ import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The encoded layout of some types and of all that they contain, at one cluster version. */
@@ -107,8 +106,7 @@ final class Schema {
 
   private String describeVariants(Class<?> type) {
     List<String> members = new ArrayList<>();
-    for (Class<?> variant :
-        listVariants(type).sorted(Comparator.comparingInt(Schema::getTag)).toList()) {
+    for (Class<?> variant : Variants.listVariants(type)) {
       if (includeMember(type, variant.getSimpleName(), variant)) {
         members.add(describeSince(variant) + getTag(variant) + " " + addType(variant));
       }
@@ -142,12 +140,6 @@ final class Schema {
             + since.value()
             + (since.section() == 0 ? "" : " section " + since.section())
             + (since.ignorable() ? " ignorable) " : ") ");
-  }
-
-  private static Stream<Class<?>> listVariants(Class<?> type) {
-    return type.isRecord()
-        ? Stream.of(type)
-        : Arrays.stream(type.getPermittedSubclasses()).flatMap(Schema::listVariants);
   }
 
   private static int getTag(Class<?> variant) {

@@ -28,6 +28,7 @@ import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.protocol.peer.FeedMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.wire.ClusterVersions;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -198,7 +199,7 @@ public final class ShardHost {
       if (request instanceof FeedRequest.Read read
           && leaderId != 0
           && environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND) {
-        environment.loop.send(leaderId, new ShardMessage.ReportFeedReader(shardId, read.leaseId()));
+        environment.loop.send(leaderId, new FeedMessage.ReportFeedReader(shardId, read.leaseId()));
       }
       onReply.accept(new ClusterReply.Feed(new FeedReply.Redirect(leaderId)));
     }

@@ -8,8 +8,7 @@ import io.probekv.protocol.Operation;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardInfo;
-import io.probekv.protocol.peer.CoordinatorMessage;
-import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.protocol.stripe.StripedCounter;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,16 +68,16 @@ public final class StripeHints {
     return Math.max(MIN_LEASE_MS, LEASE_MS_PER_SERVER * map.servers().size());
   }
 
-  public void handleHint(CoordinatorMessage.StripeHint message) {
-    if (message.cause() == CoordinatorMessage.StripeHint.Cause.BROADCAST) {
+  public void handleHint(StripeMessage.StripeHint message) {
+    if (message.cause() == StripeMessage.StripeHint.Cause.BROADCAST) {
       for (int loopIndex = 0; loopIndex < loop.getLoopCount(); loopIndex++) {
         loop.send(
             loop.getServerId(),
-            new CoordinatorMessage.StripeHint(
+            new StripeMessage.StripeHint(
                 loopIndex,
                 message.key(),
                 message.stripeCount(),
-                CoordinatorMessage.StripeHint.Cause.NOTICE));
+                StripeMessage.StripeHint.Cause.NOTICE));
       }
     } else if (message.stripeCount() == 0) {
       removeHint(message.key());
@@ -147,7 +146,7 @@ public final class StripeHints {
       int shardId = findShard(key).id();
       int leaderId = router.getLeader(shardId);
       if (leaderId != 0) {
-        loop.send(leaderId, new ShardMessage.QueryStripes(shardId, loop.getLoopIndex(), key));
+        loop.send(leaderId, new StripeMessage.QueryStripes(shardId, loop.getLoopIndex(), key));
       }
     }
     return nowMs < hint.expiryMs;

@@ -9,6 +9,7 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.StripeMessage;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -119,8 +120,8 @@ public final class StripePlanner {
   public void sendHint(int serverId, int loopIndex, Key key) {
     loop.send(
         serverId,
-        new CoordinatorMessage.StripeHint(
-            loopIndex, key, getUsableCount(key), CoordinatorMessage.StripeHint.Cause.NOTICE));
+        new StripeMessage.StripeHint(
+            loopIndex, key, getUsableCount(key), StripeMessage.StripeHint.Cause.NOTICE));
   }
 
   /** Reviews the counters below {@code endSlot}, once a period. A split has moved the others. */
@@ -198,13 +199,12 @@ public final class StripePlanner {
     int step = Math.max(-maxStep, Math.min(maxStep, targetCount - stripeCount));
     loop.send(
         loop.getServerId(),
-        new CoordinatorMessage.Restripe(loop.getLoopIndex(), key, stripeCount, stripeCount + step));
+        new StripeMessage.Restripe(loop.getLoopIndex(), key, stripeCount, stripeCount + step));
   }
 
   private void broadcastHint(Key key, int stripeCount) {
     CoordinatorMessage hint =
-        new CoordinatorMessage.StripeHint(
-            0, key, stripeCount, CoordinatorMessage.StripeHint.Cause.BROADCAST);
+        new StripeMessage.StripeHint(0, key, stripeCount, StripeMessage.StripeHint.Cause.BROADCAST);
     for (ServerInfo server : router.getClusterMap().servers()) {
       loop.send(server.id(), hint);
     }

@@ -23,6 +23,8 @@ import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.FeedMessage;
+import io.probekv.protocol.peer.StripeMessage;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -147,12 +149,10 @@ public final class Coordinator {
       }
     } else if (message instanceof CoordinatorMessage.CheckOwners check) {
       responseHandler.reportOwners(senderId, check);
-    } else if (message instanceof CoordinatorMessage.QueryWrites query) {
+    } else if (message instanceof FeedMessage.QueryWrites query) {
       responseHandler.resendWrites(senderId, query);
-    } else if (message instanceof CoordinatorMessage.StripeHint hint) {
-      context.stripeHints().handleHint(hint);
-    } else if (message instanceof CoordinatorMessage.Restripe restripe) {
-      restriper.handleRequest(restripe);
+    } else if (message instanceof StripeMessage.ToCoordinator stripeMessage) {
+      restriper.handleMessage(stripeMessage);
     } else if (message instanceof CoordinatorMessage.ChainMessage chainMessage) {
       responseHandler.handleChainMessage(chainMessage);
     } else {

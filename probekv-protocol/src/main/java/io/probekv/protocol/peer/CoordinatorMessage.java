@@ -1,19 +1,22 @@
 package io.probekv.protocol.peer;
 
 import io.probekv.protocol.ErrorCode;
-import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.stripe.StripedKey;
-import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
-import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A message from a shard to a coordinator. Tags 80 to 119. */
-public sealed interface CoordinatorMessage extends PeerMessage {
+public sealed interface CoordinatorMessage extends PeerMessage
+    permits CoordinatorMessage.Response,
+        CoordinatorMessage.ShardLocation,
+        CoordinatorMessage.CheckOwners,
+        CoordinatorMessage.ChainMessage,
+        StripeMessage.ToCoordinator,
+        FeedMessage.ToCoordinator {
   /** Answers the {@link ShardMessage.Call} with the same {@code txnId} and {@code waitId}. */
   sealed interface Response extends CoordinatorMessage {
     TxnId txnId();
@@ -119,36 +122,6 @@ public sealed interface CoordinatorMessage extends PeerMessage {
     }
   }
 
-  /** Tells a coordinator how many stripes of the counter {@code key} it may add to. */
-  @Tag(100)
-  record StripeHint(int loopIndex, Key key, int stripeCount, Cause cause)
-      implements CoordinatorMessage {
-    /** Why the hint was sent. */
-    public enum Cause {
-      NOTICE,
-      /** The receiver passes it to all loops of its server. */
-      BROADCAST
-    }
-
-    @Override
-    public int getRoutingKey() {
-      return loopIndex;
-    }
-  }
-
-  /**
-   * Asks for a transaction that changes the stripe count of {@code key}, or with equal counts moves
-   * the stripes' values to the home key. {@code currentCount} may be stale.
-   */
-  @Tag(101)
-  record Restripe(int loopIndex, Key key, int currentCount, int targetCount)
-      implements CoordinatorMessage {
-    @Override
-    public int getRoutingKey() {
-      return loopIndex;
-    }
-  }
-
   /** A transaction that has state on a shard, and its calls that are queued for locks there. */
   record OwnerStatus(TxnId txnId, int[] queuedWaitIds) {}
 
@@ -200,14 +173,4 @@ public sealed interface CoordinatorMessage extends PeerMessage {
   @Tag(90)
   record DirectWait(TxnId txnId, int shardId, int waitId, boolean isQueued, boolean blocksOthers)
       implements ChainMessage {}
-
-  /** Asks for {@link ShardMessage.PreparedWrites}, which a new leader's change feed needs. */
-  @Tag(95)
-  @Since(ClusterVersions.SECOND)
-  record QueryWrites(TxnId txnId, int shardId) implements CoordinatorMessage {
-    @Override
-    public int getRoutingKey() {
-      return txnId.loopIndex();
-    }
-  }
 }

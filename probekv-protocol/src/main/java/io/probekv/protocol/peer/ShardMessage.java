@@ -13,8 +13,26 @@ import io.probekv.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A message to a shard's leader. Tags 40 to 79. Handling any of them twice is harmless. */
-public sealed interface ShardMessage extends PeerMessage {
+/**
+ * A message to a shard's leader. Handling any of them twice is harmless. A family such as {@link
+ * CommitMessage} has the messages of one part of the leader.
+ */
+public sealed interface ShardMessage extends PeerMessage
+    permits ShardMessage.CommitMessage,
+        ShardMessage.ContentionMessage,
+        ShardMessage.ReadMessage,
+        ShardMessage.ScanMessage,
+        ShardMessage.VoteMessage,
+        ShardMessage.Call,
+        ShardMessage.FindLeader,
+        ShardMessage.OwnerReport,
+        ShardMessage.RefuseQueuedPrepare,
+        ShardMessage.AbortDirectWait,
+        ShardMessage.Query,
+        ShardMessage.UnresolvedReport,
+        ShardMessage.QueuedPreparesReport,
+        StripeMessage.ToShard,
+        FeedMessage.ToShard {
   /** The commit timestamp of a transaction that aborted. */
   long ABORTED = -1;
 
@@ -24,6 +42,21 @@ public sealed interface ShardMessage extends PeerMessage {
   default int getRoutingKey() {
     return shardId();
   }
+
+  /** Locks, prepares and their outcomes. */
+  sealed interface CommitMessage extends ShardMessage {}
+
+  /** Limits the waits for congested keys. */
+  sealed interface ContentionMessage extends ShardMessage {}
+
+  /** Reads and confirmations at a timestamp. */
+  sealed interface ReadMessage extends ShardMessage {}
+
+  /** Keeps the snapshots of scans. */
+  sealed interface ScanMessage extends ShardMessage {}
+
+  /** Resolves transactions that are in doubt. */
+  sealed interface VoteMessage extends ShardMessage {}
 
   /** A message that the coordinator resends until it gets a {@link CoordinatorMessage.Response}. */
   sealed interface Call extends ShardMessage {
@@ -39,7 +72,7 @@ public sealed interface ShardMessage extends PeerMessage {
   }
 
   /** A call that may wait for locks. */
-  sealed interface LockingCall extends Call {
+  sealed interface LockingCall extends Call, CommitMessage {
     LockOptions options();
   }
 
@@ -136,16 +169,13 @@ public sealed interface ShardMessage extends PeerMessage {
 
   /** Replaces a {@link Prepare}: refuses the transaction durably unless it is already prepared. */
   @Tag(43)
-  record Cancel(int shardId, TxnId txnId, int waitId, @Fixed long startTimestamp) implements Call {}
+  record Cancel(int shardId, TxnId txnId, int waitId, @Fixed long startTimestamp)
+      implements Call, CommitMessage {}
 
   /** Ends an attempt that another shard has withdrawn, and keeps the transaction's read locks. */
   @Tag(62)
   record Withdraw(int shardId, TxnId txnId, int waitId, @Fixed long startTimestamp)
-      implements Call {}
-
-  /** Asks for a {@link CoordinatorMessage.StripeHint}. */
-  @Tag(63)
-  record QueryStripes(int shardId, int loopIndex, Key key) implements ShardMessage {}
+      implements Call, CommitMessage {}
 
   /**
    * Reports the commit timestamp of the attempt {@code startTimestamp}, or that the transaction has
@@ -153,14 +183,14 @@ public sealed interface ShardMessage extends PeerMessage {
    */
   @Tag(44)
   record Decide(int shardId, TxnId txnId, @Fixed long startTimestamp, @Fixed long commitTimestamp)
-      implements ShardMessage {}
+      implements CommitMessage {}
 
   /**
    * Releases the locks or the pinned snapshots of a transaction that sent no prepare. It has ended,
    * or has discarded what it read under those locks.
    */
   @Tag(40)
-  record Release(int shardId, TxnId txnId) implements ShardMessage {}
+  record Release(int shardId, TxnId txnId) implements CommitMessage {}
 
   /**
    * Ends a transaction that has no writes or was declined: checks that its locks were never lost,
@@ -168,14 +198,15 @@ public sealed interface ShardMessage extends PeerMessage {
    */
   @Tag(45)
   record ConfirmLocks(int shardId, TxnId txnId, int waitId, long lockToken, @Fixed long timestamp)
-      implements Call {}
+      implements Call, ReadMessage {}
 
   /**
    * Precedes {@link ConfirmLocks} after an uncommitted read: returns a timestamp above the commits
    * of the writes that were read.
    */
   @Tag(55)
-  record AwaitDependencies(int shardId, TxnId txnId, int waitId, long lockToken) implements Call {}
+  record AwaitDependencies(int shardId, TxnId txnId, int waitId, long lockToken)
+      implements Call, ReadMessage {}
 
   /** What a {@link ReadSnapshot} does with its timestamp. */
   enum SnapshotMode {
@@ -197,7 +228,7 @@ public sealed interface ShardMessage extends PeerMessage {
       @Fixed long timestamp,
       List<Key> keys,
       boolean truncatesValues)
-      implements Call {
+      implements Call, ReadMessage {
     public ReadSnapshot(
         int shardId, TxnId txnId, int waitId, SnapshotMode mode, long timestamp, List<Key> keys) {
       this(shardId, txnId, waitId, mode, timestamp, keys, false);
@@ -222,7 +253,7 @@ public sealed interface ShardMessage extends PeerMessage {
       int endSlot,
       boolean isResumed,
       @Since(value = ClusterVersions.SECOND, ignorable = true) int connectionPinCount)
-      implements Call {
+      implements Call, ScanMessage {
     public PinSnapshot(
         int shardId,
         TxnId txnId,
@@ -251,7 +282,7 @@ public sealed interface ShardMessage extends PeerMessage {
       List<Key> counters,
       List<byte @Nullable []> counterValues,
       @Since(value = ClusterVersions.SECOND, ignorable = true) long leaseId)
-      implements Call {
+      implements Call, ScanMessage {
     /** The response's timestamp if only a later snapshot could be retained. */
     public static final long TOO_OLD = 0;
   }
@@ -269,14 +300,9 @@ public sealed interface ShardMessage extends PeerMessage {
       boolean isHeld,
       @Since(value = ClusterVersions.SECOND, ignorable = true) long leaseId,
       @Since(value = ClusterVersions.SECOND, ignorable = true) boolean isSuspended)
-      implements ShardMessage {
+      implements ScanMessage {
     public static final long DURATION_MS = 120_000;
   }
-
-  /** The sender has redirected a feed reader, which may be unable to connect to the leader. */
-  @Tag(114)
-  @Since(value = ClusterVersions.SECOND, section = 3)
-  record ReportFeedReader(int shardId, @Fixed long leaseId) implements ShardMessage {}
 
   /**
    * Reads from the snapshot that the call {@code pinWaitId} pinned on the receiver, which need not
@@ -318,7 +344,7 @@ public sealed interface ShardMessage extends PeerMessage {
 
   /** Reports that the transaction of the wait {@code waitId} blocks a lock holder. */
   @Tag(74)
-  record CheckWaitDepth(int shardId, TxnId txnId, int waitId) implements ShardMessage {
+  record CheckWaitDepth(int shardId, TxnId txnId, int waitId) implements ContentionMessage {
     public static final String ABORT_REASON =
         "the transaction waited for an overloaded key while it blocked another lock holder";
   }
@@ -335,13 +361,13 @@ public sealed interface ShardMessage extends PeerMessage {
   /** Asks for a participant's vote. A participant that has not prepared refuses durably first. */
   @Tag(51)
   record QueryVote(int shardId, int senderShardId, TxnId txnId, @Fixed long startTimestamp)
-      implements Query {}
+      implements Query, VoteMessage {}
 
   /** Answers {@link QueryVote}; {@code vote} is null while the participant has none yet. */
   @Tag(52)
   record VoteReport(
       int shardId, int senderShardId, TxnId txnId, @Fixed long startTimestamp, @Nullable Vote vote)
-      implements ShardMessage {}
+      implements VoteMessage {}
 
   /** Asks a participant to accept no new prepare that started before {@code timestamp}. */
   @Tag(53)
@@ -383,23 +409,10 @@ public sealed interface ShardMessage extends PeerMessage {
       implements ShardMessage {}
 
   /**
-   * Answers {@link CoordinatorMessage.QueryWrites} with these components of the {@link Prepare}.
-   */
-  @Tag(115)
-  @Since(ClusterVersions.SECOND)
-  record PreparedWrites(
-      int shardId,
-      TxnId txnId,
-      @Fixed long startTimestamp,
-      List<Write> writes,
-      LogicalWrites logicalWrites)
-      implements ShardMessage {}
-
-  /**
    * Admission of a transaction to congested keys, between its first shard and the shard that has
    * their permits.
    */
-  sealed interface PermitMessage extends Query {
+  sealed interface PermitMessage extends Query, ContentionMessage {
     /**
      * One message after each admission has a {@code conflictSample}: the number of lock holders
      * that were waiting for its key, up to a small limit.

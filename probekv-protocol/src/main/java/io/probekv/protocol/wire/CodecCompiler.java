@@ -59,24 +59,16 @@ final class CodecCompiler {
     }
     if (type.isSealed()) {
       TypeCodec[] codecsByTag = new TypeCodec[TAG_COUNT];
-      collectVariants(type, codecsByTag);
+      for (Class<?> variant : Variants.listVariants(type)) {
+        int tag = ValueCodecs.getTag(variant);
+        if (codecsByTag[tag] != null) {
+          throw new IllegalArgumentException(variant + " reuses tag " + tag);
+        }
+        codecsByTag[tag] = wrapAddition("AddedVariant", variant, compileClass(variant)).eraseType();
+      }
       return bindValueCodec("Variant", codecsByTag);
     }
     return Objects.requireNonNull(BUILT_IN_CODECS.get(type), "no encoding for " + type);
-  }
-
-  private static void collectVariants(Class<?> type, TypeCodec[] codecsByTag) {
-    for (Class<?> subtype : type.getPermittedSubclasses()) {
-      if (subtype.isSealed()) {
-        collectVariants(subtype, codecsByTag);
-        continue;
-      }
-      int tag = ValueCodecs.getTag(subtype);
-      if (codecsByTag[tag] != null) {
-        throw new IllegalArgumentException(subtype + " reuses tag " + tag);
-      }
-      codecsByTag[tag] = wrapAddition("AddedVariant", subtype, compileClass(subtype)).eraseType();
-    }
   }
 
   static boolean startsWithFixedLong(Class<?> type) {

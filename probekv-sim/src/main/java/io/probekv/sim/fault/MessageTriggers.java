@@ -1,16 +1,14 @@
 package io.probekv.sim.fault;
 
-import io.probekv.protocol.wire.Tag;
 import static java.util.Objects.requireNonNull;
 
 import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.wire.Variants;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.cluster.SimCluster;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +20,7 @@ import java.util.function.Predicate;
  */
 final class MessageTriggers {
   private static final int SAMPLES_PER_TYPE = 16;
-  private static final List<Class<?>> ALL_TYPES = listRecordTypes(PeerMessage.class);
+  private static final List<Class<?>> ALL_TYPES = Variants.listVariants(PeerMessage.class);
 
   private static final class TypeState {
     final List<Envelope> samples = new ArrayList<>();
@@ -70,16 +68,5 @@ final class MessageTriggers {
       state.samples.set(sampleIndex, envelope);
     }
     return state.triggers.isEmpty() || state.triggers.remove().test(envelope);
-  }
-
-  /** Sorts by tag, so that renaming a message changes no run. */
-  private static List<Class<?>> listRecordTypes(Class<?> type) {
-    return type.isRecord()
-        ? List.of(type)
-        : Arrays.stream(type.getPermittedSubclasses())
-            .flatMap(subtype -> listRecordTypes(subtype).stream())
-            .distinct()
-            .sorted(Comparator.comparingInt(record -> record.getAnnotation(Tag.class).value()))
-            .toList();
   }
 }

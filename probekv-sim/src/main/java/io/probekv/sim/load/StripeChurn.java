@@ -5,6 +5,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.Simulator;
@@ -68,11 +69,9 @@ public final class StripeChurn {
     int stripeCount = random.nextInt(MAX_STRIPE_COUNT + 1);
     deliverMessage(
         simulator.drawElement(cluster.getServers()),
-        new CoordinatorMessage.Restripe(
-            0, key, drawCurrentCount(random, stripeCount), stripeCount));
+        new StripeMessage.Restripe(0, key, drawCurrentCount(random, stripeCount), stripeCount));
     CoordinatorMessage hint =
-        new CoordinatorMessage.StripeHint(
-            0, key, stripeCount, CoordinatorMessage.StripeHint.Cause.BROADCAST);
+        new StripeMessage.StripeHint(0, key, stripeCount, StripeMessage.StripeHint.Cause.BROADCAST);
     simulator.scheduleMs(
         random.nextLong(30),
         () -> cluster.getServers().forEach(server -> deliverMessage(server, hint)));

@@ -10,10 +10,10 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.cluster.ShardInfo;
-import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.protocol.stripe.StripeValue;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimServer;
@@ -74,7 +74,7 @@ final class AcceptLossTest extends TwoShardFixture {
         new Envelope(
             coordinator.getId(),
             getLeader(2).getId(),
-            new ShardMessage.QueryStripes(2, 0, secondKey)));
+            new StripeMessage.QueryStripes(2, 0, secondKey)));
     simulator.runForMs(20);
 
     List<CompletableFuture<Reply>> credits = new ArrayList<>();
@@ -119,7 +119,7 @@ final class AcceptLossTest extends TwoShardFixture {
         new Envelope(
             coordinator.getId(),
             getLeader(2).getId(),
-            new ShardMessage.QueryStripes(2, 0, secondKey)));
+            new StripeMessage.QueryStripes(2, 0, secondKey)));
     simulator.runForMs(20);
     assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
     simulator.runForMs(20);
@@ -498,7 +498,7 @@ final class AcceptLossTest extends TwoShardFixture {
         new Envelope(
             coordinator.getId(),
             coordinator.getId(),
-            new CoordinatorMessage.Restripe(0, secondKey, currentCount, targetCount)));
+            new StripeMessage.Restripe(0, secondKey, currentCount, targetCount)));
     simulator.runForMs(200);
   }
 

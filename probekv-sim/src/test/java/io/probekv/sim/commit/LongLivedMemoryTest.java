@@ -6,8 +6,8 @@ import io.probekv.core.flow.MemoryBudget;
 import io.probekv.core.stripe.StripeHints;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
-import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.sim.SimLoop;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -52,7 +52,7 @@ final class LongLivedMemoryTest extends TwoShardFixture {
         IntStream.range(0, 65_000).mapToObj(i -> Key.of("%0256d".formatted(i))).toList();
     for (Key key : keys) {
       hints.handleHint(
-          new CoordinatorMessage.StripeHint(0, key, 2, CoordinatorMessage.StripeHint.Cause.NOTICE));
+          new StripeMessage.StripeHint(0, key, 2, StripeMessage.StripeHint.Cause.NOTICE));
     }
 
     long hintCount = keys.stream().map(Write.Delete::new).filter(hints::needsAllStripes).count();

@@ -3,8 +3,7 @@ package io.probekv.sim.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Write;
-import io.probekv.protocol.peer.CoordinatorMessage;
-import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.protocol.stripe.StripeValue;
 import io.probekv.protocol.stripe.StripedCounter;
 import io.probekv.sim.Envelope;
@@ -37,7 +36,7 @@ abstract class StripeLossFixture extends LostDiskFixture {
         new Envelope(
             coordinator.getId(),
             getLeader(2).getId(),
-            new ShardMessage.QueryStripes(2, 0, secondKey)));
+            new StripeMessage.QueryStripes(2, 0, secondKey)));
     simulator.runForMs(20);
     for (int index = 0; index < creditCount; index++) {
       assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
@@ -66,7 +65,7 @@ abstract class StripeLossFixture extends LostDiskFixture {
   }
 
   void restripeSecondKey(int currentCount, int targetCount) {
-    var request = new CoordinatorMessage.Restripe(0, secondKey, currentCount, targetCount);
+    var request = new StripeMessage.Restripe(0, secondKey, currentCount, targetCount);
     network.deliverMessage(new Envelope(coordinator.getId(), coordinator.getId(), request));
     simulator.runForMs(200);
   }

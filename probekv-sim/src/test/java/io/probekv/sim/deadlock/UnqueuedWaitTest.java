@@ -8,6 +8,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.cluster.SimTransaction;
 import java.util.ArrayList;
@@ -242,7 +243,7 @@ class UnqueuedWaitTest {
     ScriptedTransaction payment = beginHolder(customer);
     commitToStripe(payment, counter, createAdd(fee));
     fixture.simulator.runForMs(1000);
-    sendToCoordinator(new CoordinatorMessage.Restripe(0, counter, 1, 0));
+    sendToCoordinator(new StripeMessage.Restripe(0, counter, 1, 0));
     fixture.simulator.runForMs(1000);
     ScriptedTransaction refund = beginHolder(counter);
     pauseServer();
@@ -288,7 +289,7 @@ class UnqueuedWaitTest {
     ScriptedTransaction writer = beginTransaction();
     writer.commitWrites(createAdd(counter));
     fixture.awaitErrorCodes(List.of(writer));
-    sendToCoordinator(new CoordinatorMessage.Restripe(0, counter, 0, 1));
+    sendToCoordinator(new StripeMessage.Restripe(0, counter, 0, 1));
     fixture.simulator.runForMs(1000);
     return counter;
   }
@@ -299,8 +300,7 @@ class UnqueuedWaitTest {
 
   private void commitToStripe(ScriptedTransaction payment, Key counter, Write otherWrite) {
     sendToCoordinator(
-        new CoordinatorMessage.StripeHint(
-            0, counter, 1, CoordinatorMessage.StripeHint.Cause.NOTICE));
+        new StripeMessage.StripeHint(0, counter, 1, StripeMessage.StripeHint.Cause.NOTICE));
     fixture.simulator.runForMs(1);
     payment.commitWrites(
         SimTransaction.createPut(findKeyBesideStripe(counter), "1"),

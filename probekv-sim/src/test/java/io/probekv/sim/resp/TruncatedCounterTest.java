@@ -3,7 +3,7 @@ package io.probekv.sim.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Key;
-import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.protocol.stripe.StripeValue;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.resp.SimRespCluster.Client;
@@ -22,8 +22,7 @@ final class TruncatedCounterTest {
     assertThat(client.runCommand("SET counter 5")).isEqualTo("+OK");
     resp.cluster
         .getNetwork()
-        .deliverMessage(
-            new Envelope(1, 1, new CoordinatorMessage.Restripe(0, key, 0, stripeCount)));
+        .deliverMessage(new Envelope(1, 1, new StripeMessage.Restripe(0, key, 0, stripeCount)));
     resp.simulator.runForMs(100);
     Key stripe = key.getStripe(stripeCount);
     int shardId = resp.cluster.getMap().findShard(stripe.getSlot()).id();

@@ -9,6 +9,7 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.protocol.stripe.StripeValue;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.SimLoop;
@@ -79,8 +80,7 @@ abstract class StripeFixture {
   /** Changes the stripes, and tells no coordinator. */
   final void restripe(int stripeCount) {
     deliverMessage(
-        cluster.getServer(1),
-        new CoordinatorMessage.Restripe(0, counter, countStripes(), stripeCount));
+        cluster.getServer(1), new StripeMessage.Restripe(0, counter, countStripes(), stripeCount));
     simulator.runForMs(200);
   }
 
@@ -91,8 +91,8 @@ abstract class StripeFixture {
             server ->
                 deliverMessage(
                     server,
-                    new CoordinatorMessage.StripeHint(
-                        0, counter, stripeCount, CoordinatorMessage.StripeHint.Cause.NOTICE)));
+                    new StripeMessage.StripeHint(
+                        0, counter, stripeCount, StripeMessage.StripeHint.Cause.NOTICE)));
     simulator.runForMs(1);
   }
 

@@ -6,8 +6,8 @@ import io.probekv.core.node.NodeSettings;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.protocol.stripe.StripedCounter;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimConnection;
@@ -98,7 +98,7 @@ final class StripePlanningTest extends StripeFixture {
     List<Envelope> requests =
         cluster
             .getNetwork()
-            .recordMessages(envelope -> envelope.message() instanceof CoordinatorMessage.Restripe);
+            .recordMessages(envelope -> envelope.message() instanceof StripeMessage.Restripe);
 
     simulator.runForMs(5000);
 

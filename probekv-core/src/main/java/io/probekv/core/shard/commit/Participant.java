@@ -3,6 +3,7 @@ package io.probekv.core.shard.commit;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.shard.admission.ContentionAdmission;
+import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.environment.ShardEnvironment;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.locking.CallLocker;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * A shard leader's side of two-phase locking: admits calls, and completes them once their locks are
  * granted.
  */
-public final class Participant implements CallLocker.Listener {
+public final class Participant implements LeaderComponent, CallLocker.Listener {
 
   /** Bulk writes are refused while this much of the log is unapplied: others wait behind it. */
   private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
@@ -65,6 +66,31 @@ public final class Participant implements CallLocker.Listener {
     this.reader = new LockedReader(context, locks);
     this.voter = new Voter(context, locks);
     this.fencer = new AttemptFencer(context, registry, voter);
+  }
+
+  @Override
+  public Class<ShardMessage.CommitMessage> getMessageFamily() {
+    return ShardMessage.CommitMessage.class;
+  }
+
+  @Override
+  public void handleMessage(int senderId, ShardMessage message) {
+    if (message instanceof ShardMessage.Decide decide) {
+      voter.handleDecision(decide);
+    } else if (message instanceof ShardMessage.LockingCall call) {
+      handleLockingCall(call);
+    } else if (message instanceof ShardMessage.Release release) {
+      releaseUnprepared(release);
+    } else if (message instanceof ShardMessage.Cancel cancel) {
+      fencer.cancelPrepare(cancel);
+    } else {
+      fencer.handleWithdrawal((ShardMessage.Withdraw) message);
+    }
+  }
+
+  @Override
+  public void tick() {
+    voter.abortStalledDependents();
   }
 
   public Voter getVoter() {
@@ -140,7 +166,7 @@ public final class Participant implements CallLocker.Listener {
     }
   }
 
-  public void releaseUnprepared(ShardMessage.Release release) {
+  private void releaseUnprepared(ShardMessage.Release release) {
     ShardTransaction transaction = registry.findTransaction(release.txnId());
     if (transaction != null && transaction.getPrepare() == null) {
       registry.releaseTransaction(transaction);

@@ -6,6 +6,7 @@ import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.ShardBroadcast;
 import io.probekv.core.shard.commit.Participant;
+import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.locking.LockService;
 import io.probekv.core.shard.locking.ShardTransaction;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Only a transaction that stays in doubt ends an attempt without a split. See
  * journal/decisions/hot-split.md.
  */
-public final class Splitter {
+public final class Splitter implements LeaderComponent {
   private static final String REFUSAL_REASON = "aborted the transaction for a shard split";
 
   /** Bounds the delay of deferred calls, whose wait the deadlock detector cannot see. */
@@ -85,6 +86,16 @@ public final class Splitter {
     this.registry = locks.getRegistry();
   }
 
+  @Override
+  public Class<ShardMessage.RefuseQueuedPrepare> getMessageFamily() {
+    return ShardMessage.RefuseQueuedPrepare.class;
+  }
+
+  @Override
+  public void handleMessage(int senderId, ShardMessage message) {
+    refuseQueuedPrepare(((ShardMessage.RefuseQueuedPrepare) message).txnId());
+  }
+
   public void requestSplit(ShardCommand.Split split) {
     long nowMs = context.loop.getMonotonicMs();
     if (pendingSplit == null
@@ -100,6 +111,7 @@ public final class Splitter {
     }
   }
 
+  @Override
   public void close() {
     deferredCharge.setBytes(0);
   }
@@ -132,7 +144,7 @@ public final class Splitter {
   }
 
   /** Aborts {@code txnId} for another shard's split, if its prepare still waits for locks here. */
-  public void refuseQueuedPrepare(TxnId txnId) {
+  private void refuseQueuedPrepare(TxnId txnId) {
     ShardTransaction transaction = registry.findTransaction(txnId);
     if (transaction != null && transaction.getPhase() == ShardTransaction.Phase.PREPARING) {
       locks.getCallLocker().failTransaction(transaction, ErrorCode.ABORTED, REFUSAL_REASON);
@@ -179,6 +191,7 @@ public final class Splitter {
     return slot >= mappedEndSlot && slot < context.getEndSlot();
   }
 
+  @Override
   public void tick() {
     ShardCommand.Split split = pendingSplit;
     if (split == null) {

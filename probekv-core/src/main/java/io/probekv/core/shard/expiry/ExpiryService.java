@@ -2,6 +2,7 @@ package io.probekv.core.shard.expiry;
 
 import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.core.shard.environment.CommandLog;
+import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.environment.ShardEnvironment;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Lock holders use the last proposed cutoff without waiting, because their prepare or the
  * confirmation of their locks follows it in the log. See journal/decisions/shard-time.md.
  */
-public final class ExpiryService {
+public final class ExpiryService implements LeaderComponent {
   /**
    * Bounds how late expiry is for a snapshot whose timestamp another shard chose, and for how long
    * a follower keeps a reading of the shard time that reached it late.
@@ -226,6 +227,7 @@ public final class ExpiryService {
     return keys;
   }
 
+  @Override
   public void tick() {
     if (!hasLoadedRestoredKeys && !restoredPrepares.isEmpty()) {
       hasLoadedRestoredKeys = true;

@@ -3,6 +3,7 @@ package io.probekv.core.shard.feed;
 import io.probekv.core.feed.FeedLog;
 import io.probekv.core.runtime.Interval;
 import io.probekv.core.shard.environment.CommandLog;
+import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.environment.ShardEnvironment;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
@@ -16,6 +17,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.feed.FeedStatus;
+import io.probekv.protocol.peer.FeedMessage;
 import io.probekv.protocol.peer.LogicalWrites;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayDeque;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * resolved timestamp therefore follows from the applied log alone, and a deposed leader's merely
  * stops. See journal/decisions/change-feed.md.
  */
-public final class FeedService {
+public final class FeedService implements LeaderComponent {
   /** Bounds the log entries that any number of readers cause. */
   private static final long MIN_CLOSE_INTERVAL_MS = 25;
 
@@ -68,6 +71,7 @@ public final class FeedService {
   private long appliedCommandCount;
   private int unappliedSettingCount;
   private boolean hasStalledReader;
+  private Function<TxnId, ShardCommand.@Nullable Prepare> findVotedPrepare = txnId -> null;
 
   public FeedService(int shardId, ShardEnvironment environment, ShardState state, CommandLog log) {
     this.shardId = shardId;
@@ -83,6 +87,25 @@ public final class FeedService {
     }
   }
 
+  @Override
+  public Class<FeedMessage.ToShard> getMessageFamily() {
+    return FeedMessage.ToShard.class;
+  }
+
+  @Override
+  public void handleMessage(int senderId, ShardMessage message) {
+    if (message instanceof FeedMessage.ReportFeedReader report) {
+      recordRedirectedReader(report.leaseId());
+    } else {
+      describeEarlierPrepare((FeedMessage.PreparedWrites) message);
+    }
+  }
+
+  /** {@code finder} returns a transaction's prepare on which this leader has voted, or null. */
+  public void setPrepareFinder(Function<TxnId, ShardCommand.@Nullable Prepare> finder) {
+    findVotedPrepare = finder;
+  }
+
   /** Logs what the feed cannot tell from {@code prepare}. The caller appends that next. */
   public void describePrepare(ShardMessage.Prepare request, ShardCommand.Prepare prepare) {
     if (!feed.isRecording() && unappliedSettingCount == 0) {
@@ -94,12 +117,13 @@ public final class FeedService {
     }
   }
 
-  /**
-   * Describes {@code prepare} if it precedes the recording, whose start would otherwise await it.
-   */
-  public void describeEarlierPrepare(
-      ShardMessage.PreparedWrites request, ShardCommand.Prepare prepare) {
-    if (feed.isEarlierPrepare(prepare.txnId()) && describedEarlierPrepares.add(prepare.txnId())) {
+  /** Describes a prepare that precedes the recording, whose start would otherwise await it. */
+  private void describeEarlierPrepare(FeedMessage.PreparedWrites request) {
+    ShardCommand.Prepare prepare = findVotedPrepare.apply(request.txnId());
+    if (prepare != null
+        && prepare.startTimestamp() == request.startTimestamp()
+        && feed.isEarlierPrepare(prepare.txnId())
+        && describedEarlierPrepares.add(prepare.txnId())) {
       log.appendCommand(
           new ShardCommand.DescribePrepare(
               prepare.txnId(), addReplacements(request.writes(), request.logicalWrites(), prepare)),
@@ -183,7 +207,7 @@ public final class FeedService {
   /**
    * Keeps the entries and the lease {@code leaseId} for a reader that may not reach this server.
    */
-  public void recordRedirectedReader(long leaseId) {
+  private void recordRedirectedReader(long leaseId) {
     hasStalledReader = true;
     closeTimestampIfDue();
     renewLeaseIfDue(leaseId);
@@ -206,6 +230,7 @@ public final class FeedService {
     }
   }
 
+  @Override
   public void tick() {
     while (!waiters.isEmpty()
         && waiters.element().deadlineMs() <= environment.loop.getMonotonicMs()) {
@@ -221,6 +246,7 @@ public final class FeedService {
     }
   }
 
+  @Override
   public void close() {
     waiters.forEach(waiter -> waiter.onReply().accept(NO_LEADER));
     waiters.clear();

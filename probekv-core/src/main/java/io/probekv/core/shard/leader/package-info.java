@@ -1,4 +1,2 @@
-/**
- * What every part of a leader shares: its command log, key loads, expiry, change feed and replies.
- */
+/** What the components of a leader share during one period of leadership. */
 package io.probekv.core.shard.leader;

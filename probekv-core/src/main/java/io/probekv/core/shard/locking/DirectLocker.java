@@ -2,6 +2,7 @@ package io.probekv.core.shard.locking;
 
 import io.probekv.core.flow.Costs;
 import io.probekv.core.shard.data.ShardData;
+import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.leader.CallLoader;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.leader.ValueAttributes;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The coordinator learns of a grant from the client's next request. If that never comes, the
  * {@code OwnerMonitor} releases the locks.
  */
-public final class DirectLocker {
+public final class DirectLocker implements LeaderComponent {
   public static final Reply REFUSED =
       Reply.Failure.of(ErrorCode.ABORTED, "request these locks through the coordinator");
 
@@ -59,6 +60,16 @@ public final class DirectLocker {
     this.registry = locks.getRegistry();
     data = context.state.getData();
     loader = new CallLoader(context);
+  }
+
+  @Override
+  public Class<ShardMessage.AbortDirectWait> getMessageFamily() {
+    return ShardMessage.AbortDirectWait.class;
+  }
+
+  @Override
+  public void handleMessage(int senderId, ShardMessage message) {
+    abortWait(((ShardMessage.AbortDirectWait) message).txnId());
   }
 
   public void tryLock(TxnRequest.TryLock request, Consumer<Reply> onReply) {
@@ -90,11 +101,12 @@ public final class DirectLocker {
   }
 
   /** Ends the direct wait of {@code txnId}, which exceeds the limit on the depth of waits. */
-  public void abortWait(TxnId txnId) {
+  private void abortWait(TxnId txnId) {
     locks.getDirectWaits().endWait(txnId, DirectWaits.Result.TOO_DEEP);
   }
 
   /** Refuses the requests that wait. A closed replica never ends its loads. */
+  @Override
   public void close() {
     loadRefusals.forEach(Runnable::run);
     loadRefusals.clear();

@@ -51,6 +51,12 @@ public final class TransactionRegistry {
     return transactions.get(txnId);
   }
 
+  /** Returns the prepare of {@code txnId} if this leader has voted on it, or null. */
+  public ShardCommand.@Nullable Prepare findVotedPrepare(TxnId txnId) {
+    ShardTransaction transaction = findTransaction(txnId);
+    return transaction == null || transaction.isVotePending() ? null : transaction.getPrepare();
+  }
+
   public ShardTransaction addTransaction(TxnId txnId, long age, String label) {
     ShardTransaction transaction =
         new ShardTransaction(

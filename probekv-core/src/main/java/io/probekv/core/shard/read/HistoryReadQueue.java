@@ -2,6 +2,7 @@ package io.probekv.core.shard.read;
 
 import io.micrometer.core.instrument.Counter;
 import io.probekv.core.shard.data.ShardData;
+import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.environment.ShardEnvironment;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.protocol.ErrorCode;
@@ -13,7 +14,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
 /** Keeps a leader's reads of version history within its loop's budget of visited versions. */
-public final class HistoryReadQueue {
+public final class HistoryReadQueue implements LeaderComponent {
   private static final int MAX_DEFERRED_READS = 1024;
 
   /** After 10 s without an answer, the coordinator would report the shard as unreachable. */
@@ -59,7 +60,8 @@ public final class HistoryReadQueue {
     }
   }
 
-  public void resumeReads() {
+  @Override
+  public void tick() {
     while (!deferredReads.isEmpty() && environment.readBudget.canVisitVersions()) {
       Objects.requireNonNull(deferredReads.remove(deferredReads.keySet().iterator().next()))
           .retry()

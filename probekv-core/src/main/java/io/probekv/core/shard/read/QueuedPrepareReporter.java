@@ -1,5 +1,6 @@
 package io.probekv.core.shard.read;
 
+import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.locking.ShardTransaction;
 import io.probekv.core.shard.locking.TransactionRegistry;
@@ -17,7 +18,7 @@ import java.util.TreeMap;
  * prepare can only follow it, under any leader, and so gets a later timestamp. That also proves
  * that its transaction had not committed when the query arrived.
  */
-public final class QueuedPrepareReporter {
+public final class QueuedPrepareReporter implements LeaderComponent {
   private record PendingReport(int serverId, ShardMessage.QueuedPreparesReport report) {}
 
   private final LeaderContext context;
@@ -30,7 +31,17 @@ public final class QueuedPrepareReporter {
     this.registry = registry;
   }
 
-  public void addQuery(int senderId, ShardMessage.QueryQueuedPrepares query) {
+  @Override
+  public Class<ShardMessage.QueryQueuedPrepares> getMessageFamily() {
+    return ShardMessage.QueryQueuedPrepares.class;
+  }
+
+  @Override
+  public void handleMessage(int senderId, ShardMessage message) {
+    addQuery(senderId, (ShardMessage.QueryQueuedPrepares) message);
+  }
+
+  private void addQuery(int senderId, ShardMessage.QueryQueuedPrepares query) {
     context.clock.observeTimestamp(query.timestamp());
     reportsByShard.put(
         query.senderShardId(),
@@ -44,6 +55,7 @@ public final class QueuedPrepareReporter {
                 new ArrayList<>(0))));
   }
 
+  @Override
   public void tick() {
     if (isRaisingCeiling || reportsByShard.isEmpty()) {
       return;

@@ -2,12 +2,13 @@ package io.probekv.core.shard.read;
 
 import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.ShardBroadcast;
+import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.locking.ShardTransaction;
 import io.probekv.core.shard.locking.TransactionRegistry;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.TxnId;
-import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.FeedMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -23,7 +24,7 @@ import java.util.TreeMap;
  * prepares. Each {@link QueuedPrepareReporter} lists the attempts on which it can only vote later.
  * The commit timestamp is the largest vote, so those commit after that timestamp.
  */
-public final class QueuedPrepareTracker {
+public final class QueuedPrepareTracker implements LeaderComponent {
   private static final long ROUND_INTERVAL_MS = 50;
 
   /** For a shard that has not answered, which means that it has no queued prepare. */
@@ -50,6 +51,17 @@ public final class QueuedPrepareTracker {
     this.barrier = barrier;
   }
 
+  @Override
+  public Class<ShardMessage.QueuedPreparesReport> getMessageFamily() {
+    return ShardMessage.QueuedPreparesReport.class;
+  }
+
+  @Override
+  public void handleMessage(int senderId, ShardMessage message) {
+    handleReport((ShardMessage.QueuedPreparesReport) message);
+  }
+
+  @Override
   public void tick() {
     long nowMs = context.loop.getMonotonicMs();
     if (nowMs < nextRoundMs) {
@@ -79,8 +91,7 @@ public final class QueuedPrepareTracker {
     }
     if (!undescribedIds.isEmpty() && writesQueryInterval.tryStart(nowMs)) {
       for (TxnId txnId : undescribedIds) {
-        context.loop.send(
-            txnId.serverId(), new CoordinatorMessage.QueryWrites(txnId, context.shardId));
+        context.loop.send(txnId.serverId(), new FeedMessage.QueryWrites(txnId, context.shardId));
       }
     }
     shardIds.remove(context.shardId);
@@ -112,7 +123,7 @@ public final class QueuedPrepareTracker {
     }
   }
 
-  public void handleReport(ShardMessage.QueuedPreparesReport report) {
+  private void handleReport(ShardMessage.QueuedPreparesReport report) {
     // Only a timestamp of this leader's clock tells which reads arrived before the query was sent.
     if (report.term() == context.replica.getTerm()) {
       for (ShardMessage.QueuedPrepare queued : report.prepares()) {
@@ -121,18 +132,6 @@ public final class QueuedPrepareTracker {
       nextQueryMsByShard.replace(report.senderShardId(), context.loop.getMonotonicMs());
       unansweredShardIds.remove(report.senderShardId());
       barrier.resumeReads();
-    }
-  }
-
-  /**
-   * Describes a prepare that precedes the feed's recording, whose start would otherwise await it.
-   */
-  public void handleWrites(ShardMessage.PreparedWrites message) {
-    ShardTransaction transaction = registry.findTransaction(message.txnId());
-    ShardCommand.Prepare prepare =
-        transaction == null || transaction.isVotePending() ? null : transaction.getPrepare();
-    if (prepare != null && prepare.startTimestamp() == message.startTimestamp()) {
-      context.feed.describeEarlierPrepare(message, prepare);
     }
   }
 }

@@ -7,6 +7,7 @@ import io.probekv.core.shard.data.RetainedSnapshot;
 import io.probekv.core.shard.data.RetainedSnapshots;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.environment.CommandLog;
+import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.environment.ShardEnvironment;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.locking.ShardTransaction;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * replaces. The second has those that were replaced until then, which only the leader's cache
  * holds. See journal/decisions/scan-restarts.md.
  */
-public final class ScanService {
+public final class ScanService implements LeaderComponent {
   /** Bounds the second log record. */
   private static final int MAX_EARLIER_BYTES = 4 << 20;
 
@@ -96,6 +97,22 @@ public final class ScanService {
     retainedSnapshots.listSnapshots().forEach(this::inheritLease);
   }
 
+  @Override
+  public Class<ShardMessage.ScanMessage> getMessageFamily() {
+    return ShardMessage.ScanMessage.class;
+  }
+
+  @Override
+  public void handleMessage(int senderId, ShardMessage message) {
+    if (message instanceof ShardMessage.PinSnapshot pin) {
+      pinSnapshot(pin);
+    } else if (message instanceof ShardMessage.RetainSnapshot retain) {
+      retainSnapshot(retain);
+    } else {
+      setLease((ShardMessage.SetSnapshotLease) message);
+    }
+  }
+
   private void inheritLease(RetainedSnapshot snapshot) {
     ShardMessage.SetSnapshotLease last = retainedSnapshots.getLastLease(snapshot.id());
     long ageMs =
@@ -109,7 +126,7 @@ public final class ScanService {
         true);
   }
 
-  public void pinSnapshot(ShardMessage.PinSnapshot pin) {
+  private void pinSnapshot(ShardMessage.PinSnapshot pin) {
     if (pins.tryRepeatResponse(pin)) {
       return;
     }
@@ -210,7 +227,7 @@ public final class ScanService {
   }
 
   /** Beyond a limit it completes {@code call} too, because the scan still has its pins. */
-  public void retainSnapshot(ShardMessage.RetainSnapshot call) {
+  private void retainSnapshot(ShardMessage.RetainSnapshot call) {
     awaitCommits(
         call, Math.max(call.timestamp(), leadershipTimestamp), () -> loadKeysAndStart(call));
   }
@@ -440,7 +457,7 @@ public final class ScanService {
     return key.getBytes().length + (value == null ? 0L : value.length);
   }
 
-  public void setLease(ShardMessage.SetSnapshotLease lease) {
+  private void setLease(ShardMessage.SetSnapshotLease lease) {
     for (RetainedSnapshot snapshot : retainedSnapshots.listSnapshots()) {
       if (snapshot.matchesLease(lease)) {
         if (lease.isHeld()) {
@@ -452,6 +469,7 @@ public final class ScanService {
     }
   }
 
+  @Override
   public void tick() {
     if (!leasesBySnapshot.isEmpty()) {
       leasesBySnapshot.entrySet().stream()

@@ -2,6 +2,7 @@ package io.probekv.core.shard.read;
 
 import io.probekv.core.shard.commit.Voter;
 import io.probekv.core.shard.data.ShardData;
+import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.environment.ShardEnvironment;
 import io.probekv.core.shard.leader.CallLoader;
 import io.probekv.core.shard.leader.LeaderContext;
@@ -23,7 +24,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the calls of transactions that log nothing. */
-public final class SnapshotReader {
+public final class SnapshotReader implements LeaderComponent {
   /** Visiting this many versions of a key costs about as much as the rest of its read. */
   private static final int FREE_VERSIONS_PER_KEY = 32;
 
@@ -59,7 +60,28 @@ public final class SnapshotReader {
     this.historyReads = historyReads;
   }
 
-  public void readSnapshot(ShardMessage.ReadSnapshot read) {
+  @Override
+  public Class<ShardMessage.ReadMessage> getMessageFamily() {
+    return ShardMessage.ReadMessage.class;
+  }
+
+  @Override
+  public void handleMessage(int senderId, ShardMessage message) {
+    if (message instanceof ShardMessage.ReadSnapshot read) {
+      readSnapshot(read);
+    } else if (message instanceof ShardMessage.ConfirmLocks confirm) {
+      confirmLocks(confirm);
+    } else {
+      awaitDependencies((ShardMessage.AwaitDependencies) message);
+    }
+  }
+
+  @Override
+  public void tick() {
+    barrier.expireReads();
+  }
+
+  private void readSnapshot(ShardMessage.ReadSnapshot read) {
     // Any answer releases the read's charge, so no other copy may wait for one.
     if (environment.pendingReads.containsRead(read)) {
       return;
@@ -95,7 +117,7 @@ public final class SnapshotReader {
    * Checks that a transaction has held its locks until now. It takes no more, so they are released
    * at once. One that is prepared here has been declined by another shard.
    */
-  public void confirmLocks(ShardMessage.ConfirmLocks confirm) {
+  private void confirmLocks(ShardMessage.ConfirmLocks confirm) {
     CallId callId = new CallId(confirm.txnId(), confirm.waitId());
     if (pendingConfirmations.contains(callId)) {
       return;
@@ -134,7 +156,7 @@ public final class SnapshotReader {
    * A dependency that aborts releases the transaction, which the confirmation of its locks then
    * reports.
    */
-  public void awaitDependencies(ShardMessage.AwaitDependencies call) {
+  private void awaitDependencies(ShardMessage.AwaitDependencies call) {
     ShardTransaction transaction = registry.findTransaction(call.txnId());
     if (transaction == null || transaction.getLockToken() != call.lockToken()) {
       reportLostLocks(call);

@@ -5,6 +5,7 @@ import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.Waiter;
 import io.probekv.core.shard.commit.Participant;
+import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.locking.LockService;
 import io.probekv.core.shard.locking.ShardTransaction;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Decides prepared transactions without their coordinator, from the votes of the other
  * participants.
  */
-public final class InDoubtResolver {
+public final class InDoubtResolver implements LeaderComponent {
   /**
    * With this many transactions waiting for one shard's vote, no more are prepared together with
    * it.
@@ -75,6 +76,20 @@ public final class InDoubtResolver {
     this.locks = participant.getLocks();
     this.registry = locks.getRegistry();
     this.recoveredCounter = context.loop.getMeters().counter("probekv.transactions.recovered");
+  }
+
+  @Override
+  public Class<ShardMessage.VoteMessage> getMessageFamily() {
+    return ShardMessage.VoteMessage.class;
+  }
+
+  @Override
+  public void handleMessage(int senderId, ShardMessage message) {
+    if (message instanceof ShardMessage.QueryVote query) {
+      answerQuery(senderId, query);
+    } else {
+      handleReport(senderId, (ShardMessage.VoteReport) message);
+    }
   }
 
   public int getInDoubtCount() {
@@ -170,7 +185,7 @@ public final class InDoubtResolver {
     }
   }
 
-  public void answerQuery(int senderId, ShardMessage.QueryVote query) {
+  private void answerQuery(int senderId, ShardMessage.QueryVote query) {
     ShardTransaction transaction = registry.findTransaction(query.txnId());
 
     // A queued prepare keeps waiting while its coordinator answers this shard. The sender asks
@@ -197,7 +212,7 @@ public final class InDoubtResolver {
             query.senderShardId(), context.shardId, query.txnId(), query.startTimestamp(), vote));
   }
 
-  public void handleReport(int senderId, ShardMessage.VoteReport report) {
+  private void handleReport(int senderId, ShardMessage.VoteReport report) {
     if (queries.recordAnswer(report.senderShardId(), senderId)) {
       for (ShardTransaction waiting :
           inDoubtByMissingVote.getOrDefault(report.senderShardId(), List.of())) {

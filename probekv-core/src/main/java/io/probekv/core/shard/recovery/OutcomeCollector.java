@@ -1,6 +1,7 @@
 package io.probekv.core.shard.recovery;
 
 import io.probekv.core.runtime.ShardBroadcast;
+import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.peer.ShardMessage;
@@ -16,7 +17,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * minimum start timestamp to a timestamp and to list what it still has in doubt below it. The
  * delays affect only how long a slow coordinator can learn an outcome, not safety.
  */
-public final class OutcomeCollector {
+public final class OutcomeCollector implements LeaderComponent {
   static final int FORGET_AGE_SECONDS = 13;
 
   private static final long ROUND_PERIOD_MS = 20_000;
@@ -64,6 +65,17 @@ public final class OutcomeCollector {
         context.loop.getMonotonicMs() - context.loop.getRandom().nextLong(ROUND_PERIOD_MS);
   }
 
+  @Override
+  public Class<ShardMessage.UnresolvedReport> getMessageFamily() {
+    return ShardMessage.UnresolvedReport.class;
+  }
+
+  @Override
+  public void handleMessage(int senderId, ShardMessage message) {
+    handleReport((ShardMessage.UnresolvedReport) message);
+  }
+
+  @Override
   public void tick() {
     dropExcessFences();
     long nowMs = context.loop.getMonotonicMs();
@@ -102,7 +114,7 @@ public final class OutcomeCollector {
     }
   }
 
-  public void handleReport(ShardMessage.UnresolvedReport report) {
+  private void handleReport(ShardMessage.UnresolvedReport report) {
     if (report.timestamp() == roundTimestamp && pendingShardIds.remove(report.senderShardId())) {
       reportedShardIds.add(report.senderShardId());
       unresolvedTimestamps.addElements(unresolvedTimestamps.size(), report.startTimestamps());

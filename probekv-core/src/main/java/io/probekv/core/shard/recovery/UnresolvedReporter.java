@@ -1,6 +1,7 @@
 package io.probekv.core.shard.recovery;
 
 import io.probekv.core.runtime.Interval;
+import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.locking.ShardTransaction;
 import io.probekv.core.shard.locking.TransactionRegistry;
@@ -16,7 +17,7 @@ import java.util.Map;
  * Answers the rounds of other shards' {@link OutcomeCollector}s. A hot shard is asked by every
  * other, so one answer costs little.
  */
-public final class UnresolvedReporter {
+public final class UnresolvedReporter implements LeaderComponent {
   /**
    * 2 s less than the age of a query, so that one raise of the minimum start timestamp answers the
    * queries of 2 s.
@@ -44,7 +45,17 @@ public final class UnresolvedReporter {
     this.registry = registry;
   }
 
-  public void answerQuery(int senderId, ShardMessage.QueryUnresolved query) {
+  @Override
+  public Class<ShardMessage.QueryUnresolved> getMessageFamily() {
+    return ShardMessage.QueryUnresolved.class;
+  }
+
+  @Override
+  public void handleMessage(int senderId, ShardMessage message) {
+    answerQuery(senderId, (ShardMessage.QueryUnresolved) message);
+  }
+
+  private void answerQuery(int senderId, ShardMessage.QueryUnresolved query) {
     if (context.state.getTransactions().getMinStartTimestamp() < query.timestamp()) {
       raiseMinStartTimestamp(query.timestamp(), () -> answerQuery(senderId, query));
       return;

@@ -12,7 +12,7 @@ import java.util.List;
  * survives an accepted loss then lists every stripe with a credit. See
  * journal/bugs/confirmed-stripes.md.
  */
-public final class StripeConfirmer {
+final class StripeConfirmer {
   private final LeaderContext context;
   private final StripeIndex index;
 
@@ -21,7 +21,7 @@ public final class StripeConfirmer {
 
   private boolean isLoggingConfirmation;
 
-  public StripeConfirmer(LeaderContext context) {
+  StripeConfirmer(LeaderContext context) {
     this.context = context;
     index = context.state.getData().getStripeIndex();
     // Otherwise each restart of a rolling upgrade would send all credits to their home keys.
@@ -29,11 +29,11 @@ public final class StripeConfirmer {
   }
 
   /** Returns how many stripes of {@code key} may take credits. */
-  public int getUsableCount(Key key) {
+  int getUsableCount(Key key) {
     return isEnabled() ? index.getConfirmedCount(key) : index.getLocallyConfirmedCount(key);
   }
 
-  public void tick() {
+  void tick() {
     if (isLoggingConfirmation) {
       return;
     }

@@ -3,6 +3,7 @@ package io.probekv.core.shard.stripe;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.shard.data.ShardData;
+import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.storage.StoredValues;
 import io.probekv.core.stripe.StripePlanner;
@@ -13,6 +14,7 @@ import io.probekv.protocol.LockMode;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.protocol.stripe.EpochSums;
 import io.probekv.protocol.stripe.StripeValue;
 import io.probekv.protocol.stripe.StripedCounter;
@@ -28,9 +30,9 @@ import java.util.function.Function;
 /**
  * A shard leader's checks of the writes to striped counters, which keep the invariants of {@link
  * StripedCounter}. They run once the write's lock is granted, when no other transaction can remove
- * the counter's stripes.
+ * the counter's stripes. It also drives the shard's planner and confirmer.
  */
-public final class StripeGuard {
+public final class StripeGuard implements LeaderComponent {
   /** A prepared write that leaves the home key {@code key} only {@code stripeCount} stripes. */
   private record PendingMerge(StripeWriter transaction, Key key, int stripeCount) {}
 
@@ -70,12 +72,25 @@ public final class StripeGuard {
             context.replica::areAllVotersStreaming);
   }
 
-  public StripePlanner getPlanner() {
-    return planner;
+  @Override
+  public Class<StripeMessage.ToShard> getMessageFamily() {
+    return StripeMessage.ToShard.class;
   }
 
-  public StripeConfirmer getConfirmer() {
-    return confirmer;
+  @Override
+  public void handleMessage(int senderId, ShardMessage message) {
+    var query = (StripeMessage.QueryStripes) message;
+    planner.sendHint(senderId, query.loopIndex(), query.key());
+  }
+
+  @Override
+  public void tick() {
+    confirmer.tick();
+    planner.tick(context.getEndSlot());
+  }
+
+  public StripePlanner getPlanner() {
+    return planner;
   }
 
   /** Returns whether {@code key} may hold only a part of a counter. */

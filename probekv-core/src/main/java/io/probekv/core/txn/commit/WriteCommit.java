@@ -13,6 +13,7 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.FeedMessage;
 import io.probekv.protocol.peer.LockIntent;
 import io.probekv.protocol.peer.LogicalWrites;
 import io.probekv.protocol.peer.ShardMessage;
@@ -370,7 +371,7 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
           .loop()
           .send(
               serverId,
-              new ShardMessage.PreparedWrites(
+              new FeedMessage.PreparedWrites(
                   shardId,
                   transaction.getTxnId(),
                   startTimestamp,

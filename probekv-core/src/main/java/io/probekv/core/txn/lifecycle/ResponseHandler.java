@@ -6,6 +6,7 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.protocol.peer.FeedMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,7 +105,7 @@ public final class ResponseHandler {
     return call != null;
   }
 
-  public void resendWrites(int senderId, CoordinatorMessage.QueryWrites query) {
+  public void resendWrites(int senderId, FeedMessage.QueryWrites query) {
     Transaction transaction = table.findTransaction(query.txnId());
     if (transaction != null && transaction.getPreparedCommit() != null) {
       transaction.getPreparedCommit().resendWrites(senderId, query.shardId());

@@ -11,7 +11,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
-import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.protocol.stripe.EpochSums;
 import io.probekv.protocol.stripe.StripeValue;
 import io.probekv.protocol.stripe.StripedCounter;
@@ -51,7 +51,7 @@ public final class Restriper {
     private final int targetCount;
     private final long handle = ++lastHandle;
 
-    Step(CoordinatorMessage.Restripe request) {
+    Step(StripeMessage.Restripe request) {
       key = request.key();
       currentCount = request.currentCount();
       targetCount = request.targetCount();
@@ -190,7 +190,7 @@ public final class Restriper {
   private final BiConsumer<TxnRequest, ReplySink> session;
   private final Counter stepCounter;
   private final Counter mergeCounter;
-  private final Map<Key, CoordinatorMessage.Restripe> requestsByKey = new LinkedHashMap<>();
+  private final Map<Key, StripeMessage.Restripe> requestsByKey = new LinkedHashMap<>();
   private final Set<Key> runningKeys = new HashSet<>();
   private long lastHandle;
 
@@ -202,7 +202,15 @@ public final class Restriper {
     mergeCounter = context.loop().getMeters().counter("probekv.counters.merges");
   }
 
-  public void handleRequest(CoordinatorMessage.Restripe request) {
+  public void handleMessage(StripeMessage.ToCoordinator message) {
+    if (message instanceof StripeMessage.StripeHint hint) {
+      context.stripeHints().handleHint(hint);
+    } else {
+      handleRequest((StripeMessage.Restripe) message);
+    }
+  }
+
+  private void handleRequest(StripeMessage.Restripe request) {
     if (!runningKeys.contains(request.key()) && requestsByKey.size() < MAX_QUEUED_REQUESTS) {
       requestsByKey.put(request.key(), request);
     }
