@@ -63,6 +63,15 @@ public final class ProbeKvTarget implements Target {
         .thenApply(values -> Dataset.parseBalance(values.get(0)));
   }
 
+  /** A transaction without operations passes the client's call queue, and sends nothing. */
+  @Override
+  public void runAfterQueuedCalls(Runnable task) {
+    var unused =
+        client
+            .runTransactionAsync(transaction -> CompletableFuture.completedFuture(true))
+            .thenRun(task);
+  }
+
   @Override
   public void close() {}
 

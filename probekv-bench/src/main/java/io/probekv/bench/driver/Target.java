@@ -53,6 +53,11 @@ public interface Target extends AutoCloseable {
   /** Reads one committed balance without locks. */
   CompletableFuture<Long> readBalance(int accountId);
 
+  /** Runs {@code task} when a transaction that is submitted now would start in the client. */
+  default void runAfterQueuedCalls(Runnable task) {
+    task.run();
+  }
+
   @Override
   void close();
 }

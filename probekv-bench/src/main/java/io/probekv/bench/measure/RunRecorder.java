@@ -88,6 +88,11 @@ public final class RunRecorder {
     findSecond(System.nanoTime()).addCount(name, 1);
   }
 
+  /** Adds {@code delta} to a counter of the step that contains {@code timeNanos}. */
+  public void addStepCount(String name, long timeNanos, long delta) {
+    findStep(timeNanos).addCount(name, delta);
+  }
+
   /** Records the time since {@code arrivalNanos} in the step's histogram {@code name}. */
   public void recordLatency(String name, long arrivalNanos) {
     recordDuration(name, arrivalNanos, System.nanoTime() - arrivalNanos);

@@ -13,6 +13,7 @@ import java.util.Map;
  * @param failures transactions that failed after retries, by their last error code
  * @param failedByType the same transactions by their type, as {@code latency} names it
  * @param serverCpuUsPerTxn CPU time of all servers per payment acknowledged during the step
+ * @param generatorLimited the load generator delayed arrivals, or its feed consumer was saturated
  */
 public record StepResult(
     Map<String, LatencySummary> latency,
@@ -34,7 +35,13 @@ public record StepResult(
     double serverCpuUsPerTxn,
     double clientCpuUsPerTxn,
     double messagesPerTxn,
+    boolean generatorLimited,
     boolean sloMet) {
+  /** A fifth of the SLO's p99. */
+  private static final double MAX_DELAY_P99_MS = 10;
+
+  private static final double MAX_FEED_BUSY_FRACTION = 0.9;
+
   /**
    * Returns the combined result of the steps from {@code firstStep} to {@code endStep} (exclusive).
    */
@@ -79,6 +86,8 @@ public record StepResult(
         divideRounded(measured.getCount(Metrics.SERVER_CPU_MICROS), acknowledged),
         divideRounded(measured.getCount(Metrics.CLIENT_CPU_MICROS), acknowledged),
         divideRounded(messageCount, acknowledged),
+        measured.getLatency(Metrics.GENERATOR_DELAY).p99Ms() > MAX_DELAY_P99_MS
+            || measured.getCount(Metrics.FEED_BUSY_MICROS) > MAX_FEED_BUSY_FRACTION * 1e6 * seconds,
         Slo.isMet(measured));
   }
 

@@ -38,5 +38,6 @@ public record BenchReport(
       double p999Ms,
       long failed,
       double serverCpuUsPerTxn,
+      boolean generatorLimited,
       boolean sloMet) {}
 }

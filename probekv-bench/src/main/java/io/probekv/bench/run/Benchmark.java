@@ -216,6 +216,7 @@ public final class Benchmark {
             result.p999Ms(),
             result.failed(),
             result.serverCpuUsPerTxn(),
+            result.generatorLimited(),
             result.sloMet()));
     environment.progress().accept("  " + ReportFormatter.formatStep(result));
     return result.sloMet();

@@ -64,12 +64,15 @@ final class FeedConsumer {
       FeedBatch batch;
       do {
         batch = feed.pollBatch();
+        long startNanos = System.nanoTime();
         List<FeedCommit> commits = batch.listCommits();
         replay.applyBatch(commits, batch.getResolvedTimestamp());
         RunRecorder current = recorder;
         if (current != null && !commits.isEmpty()) {
           long lagMicros = 1000 * System.currentTimeMillis() - commits.get(0).timestamp();
-          current.recordDuration(Metrics.FEED_LAG, System.nanoTime(), 1000 * lagMicros);
+          current.recordDuration(Metrics.FEED_LAG, startNanos, 1000 * lagMicros);
+          current.addStepCount(
+              Metrics.FEED_BUSY_MICROS, startNanos, (System.nanoTime() - startNanos) / 1000);
         }
       } while (batch.getResolvedTimestamp() < endTimestamp);
     }

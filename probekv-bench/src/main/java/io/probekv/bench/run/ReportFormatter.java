@@ -56,6 +56,11 @@ public final class ReportFormatter {
         total.serverCpuUsPerTxn(), total.clientCpuUsPerTxn(), total.messagesPerTxn());
     text.format(
         "SLO (p99 50 ms, p99.9 250 ms, 0.01%% failed): %s%n", total.sloMet() ? "met" : "missed");
+    if (total.generatorLimited()) {
+      text.format(
+          "The load generator was a limit: see generator_delay and feed_lag. Give it more CPUs,"
+              + " --client-threads or --generator-threads.%n");
+    }
     return text + formatAudit(report.auditDetails());
   }
 
@@ -100,7 +105,7 @@ public final class ReportFormatter {
   static String formatStep(StepResult step) {
     return String.format(
         Locale.ROOT,
-        "%,9.0f/s offered: SLO %-6s %,9.0f/s committed, p50 %.1f, p99 %.1f, p99.9 %.1f ms, %d failed, %.0f us CPU%s",
+        "%,9.0f/s offered: SLO %-6s %,9.0f/s committed, p50 %.1f, p99 %.1f, p99.9 %.1f ms, %d failed, %.0f us CPU%s%s",
         step.rate(),
         step.sloMet() ? "met" : "missed",
         step.committedPerS(),
@@ -111,6 +116,7 @@ public final class ReportFormatter {
         step.serverCpuUsPerTxn(),
         step.counters().containsKey(Metrics.STOPPED_EARLY)
             ? ", stopped after " + step.seconds() + " s"
-            : "");
+            : "",
+        step.generatorLimited() ? ", GENERATOR LIMITED" : "");
   }
 }

@@ -60,7 +60,7 @@ final class ScheduleRunner {
       List<Scenario> scenarios) {
     this.settings = settings;
     this.environment = environment;
-    this.workload = workload;
+    this.workload = new DelaySampler(workload, environment.target());
     this.scenarios = scenarios;
     random =
         new SplittableRandom(

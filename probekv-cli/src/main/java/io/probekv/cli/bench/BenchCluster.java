@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** The local cluster of one benchmark. Its servers exit with this process. */
 final class BenchCluster implements AutoCloseable {
   private static final Duration FEED_RETENTION = Duration.ofSeconds(60);
-  private static final String USER_NAME = "bench";
   private final Path directory;
   private final boolean isTemporary;
   private final List<Path> syncCounterFiles = new ArrayList<>();
@@ -92,18 +91,16 @@ final class BenchCluster implements AutoCloseable {
 
   private ClusterSettings addCertificates(ClusterSettings settings) throws IOException {
     Path root = directory.resolve("certs");
-    if (!Files.exists(root)) {
-      if (Files.exists(directory.resolve("cluster.json"))) {
-        throw new IllegalArgumentException(
-            "--dir " + directory + " has a cluster that payments-production did not create");
-      }
-      CredentialDirectory.create(root, List.of("127.0.0.1")).addUser(USER_NAME, Role.ADMIN);
+    if (!Files.exists(root) && Files.exists(directory.resolve("cluster.json"))) {
+      throw new IllegalArgumentException(
+          "--dir " + directory + " has a cluster that payments-production did not create");
     }
-    clientOptions = ClientOptions.DEFAULT.withCredentials(root.resolve("users").resolve(USER_NAME));
+    LoopbackCertificates certificates = LoopbackCertificates.openOrCreate(root);
+    clientOptions = certificates.clientOptions();
     return settings.withServerArguments(
         Stream.concat(
                 settings.serverArguments().stream(),
-                Stream.of("--tls-dir=" + CredentialDirectory.open(root).getServerDirectory()))
+                Stream.of("--tls-dir=" + certificates.serverDirectory()))
             .toArray(String[]::new));
   }
 

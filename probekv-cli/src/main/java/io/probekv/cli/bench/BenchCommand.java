@@ -1,5 +1,6 @@
 package io.probekv.cli.bench;
 
+import io.probekv.bench.run.CapacityBenchmark;
 import io.probekv.bench.run.BenchReport;
 import io.probekv.bench.run.BenchSettings;
 import io.probekv.bench.run.Benchmark;
@@ -108,6 +109,12 @@ public final class BenchCommand implements Callable<Integer> {
     validateCombinations(ownsCluster);
     List<Fault> faults = parseFaults(settings);
     ClusterSettings clusterSettings = clusterOptions.toSettings();
+    if (targetOptions.kind == TargetOptions.Kind.RESPONDER) {
+      CapacityBenchmark.Report report =
+          CapacityRun.measureCapacity(settings, targetOptions, clusterSettings);
+      printReport(report.formatText(), ReportFormatter.convertToJson(report).toString());
+      return 0;
+    }
     ClientOptions clientOptions = tlsOptions.createClientOptions();
     try (PrintWriter results =
             new PrintWriter(
@@ -192,6 +199,13 @@ public final class BenchCommand implements Callable<Integer> {
     }
     if (rateOptions.stopsOnMiss && fleetOptions.machineCount > 1) {
       throw new IllegalArgumentException("--stop-on-miss excludes --machines");
+    }
+    if (targetOptions.kind == TargetOptions.Kind.RESPONDER) {
+      if (!ownsCluster || !workload.toString().startsWith("payments")) {
+        throw new IllegalArgumentException(
+            "--target responder runs only the payments workloads, without --connect");
+      }
+      return;
     }
     if (workload != Workload.PAYMENTS_PRODUCTION) {
       return;

@@ -11,13 +11,14 @@ final class TargetOptions {
   enum Kind {
     PROBEKV,
     RESP,
-    POSTGRES
+    POSTGRES,
+    RESPONDER
   }
 
   @Option(
       names = "--target",
       paramLabel = "T",
-      description = "probekv (the Java client; default), resp or postgres.")
+      description = "probekv (the Java client; default), resp, postgres, or responder, which does no work and measures only the load generator.")
   Kind kind = Kind.PROBEKV;
 
   @Option(

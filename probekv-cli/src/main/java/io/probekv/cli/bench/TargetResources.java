@@ -81,7 +81,7 @@ final class TargetResources implements AutoCloseable {
       Accounts accounts, Fleet fleet, Consumer<String> progress, Consumer<String> resultLines) {
     Target target =
         switch (options.kind) {
-          case PROBEKV -> new ProbeKvTarget(getClient(), accounts);
+          case PROBEKV, RESPONDER -> new ProbeKvTarget(getClient(), accounts);
           case RESP -> new RespTarget(createRespPool(), accounts);
           case POSTGRES ->
               new PostgresTarget(
