@@ -225,6 +225,20 @@ class BenchCommandTest {
     assertThat(report.get("slo_met").asBoolean()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"payments", "payments-production"})
+  void theResponderMeasuresTheGeneratorAndReportsNoPaymentRate(String workload) throws IOException {
+    String command =
+        "bench --json --target responder --heap-mb 128 --warmup-seconds 1 --rate 500:2 --workload "
+            + workload;
+    JsonNode report =
+        new ObjectMapper()
+            .readTree(CommandResult.runCommand(command.split(" ")).assertExitCode(0).output());
+
+    assertThat(report.at("/generator_steps/0/answered_per_s").asDouble()).isPositive();
+    assertThat(report.toString()).doesNotContain("committed", "slo_met", "audit");
+  }
+
   private static List<String> listKeys() {
     return client.runTransaction(
         TransactionOptions.READ_ONLY,

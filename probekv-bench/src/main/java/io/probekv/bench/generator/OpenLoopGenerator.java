@@ -15,8 +15,13 @@ import org.jspecify.annotations.Nullable;
  * falls behind catches up with the original arrival times, so its own delay counts as latency.
  */
 public final class OpenLoopGenerator implements TrafficSource {
-  /** An arrival beyond this many unfinished transactions counts as failed and is not sent. */
-  private static final int MAX_IN_FLIGHT = 250_000;
+  private static final int DEFAULT_MAX_IN_FLIGHT = 250_000;
+
+  /** At high rates, the limit covers the arrivals during a failover. */
+  private static final int MAX_IN_FLIGHT_SECONDS = 2;
+
+  /** Twice what a payment retains while it waits for a retry. */
+  private static final int HEAP_BYTES_PER_TRANSACTION = 6 << 10;
 
   /** Bounds wake-ups at high rates. The delay counts as latency. */
   private static final long MIN_WAKE_INTERVAL_NANOS = 250_000;
@@ -30,12 +35,27 @@ public final class OpenLoopGenerator implements TrafficSource {
   private final ArrivalHandler handler;
   private final List<Thread> threads = new ArrayList<>();
   private final AtomicInteger inFlightCount = new AtomicInteger();
+  private final int maxInFlight;
   private volatile boolean stopped;
   private volatile @Nullable Throwable handlerError;
 
   public OpenLoopGenerator(RunRecorder recorder, ArrivalHandler handler) {
+    this(recorder, handler, computeMaxInFlight(0));
+  }
+
+  /** An arrival beyond {@code maxInFlight} unfinished ones counts as failed and is not sent. */
+  public OpenLoopGenerator(RunRecorder recorder, ArrivalHandler handler, int maxInFlight) {
+    this.maxInFlight = maxInFlight;
     this.recorder = recorder;
     this.handler = handler;
+  }
+
+  /** Returns the limit for {@code maxRate} arrivals a second, within half of the heap. */
+  public static int computeMaxInFlight(double maxRate) {
+    return (int)
+        Math.min(
+            Math.max(DEFAULT_MAX_IN_FLIGHT, (long) (MAX_IN_FLIGHT_SECONDS * maxRate)),
+            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TRANSACTION);
   }
 
   /**
@@ -120,7 +140,7 @@ public final class OpenLoopGenerator implements TrafficSource {
   }
 
   private void dispatchArrival(SplittableRandom random, long arrivalNanos) {
-    if (inFlightCount.get() >= MAX_IN_FLIGHT) {
+    if (inFlightCount.get() >= maxInFlight) {
       recorder.recordFailure("unsent", "IN_FLIGHT_LIMIT", arrivalNanos);
       return;
     }

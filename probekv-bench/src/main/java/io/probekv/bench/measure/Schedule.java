@@ -57,6 +57,13 @@ public final class Schedule {
     return new Schedule(steps.get(0).seconds(), measuredSteps);
   }
 
+  public double getMaxRate() {
+    return steps.stream()
+        .mapToDouble(step -> Math.max(step.startRate(), step.endRate()))
+        .max()
+        .orElseThrow();
+  }
+
   public int getStepCount() {
     return steps.size();
   }

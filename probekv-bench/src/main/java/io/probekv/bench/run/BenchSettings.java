@@ -29,6 +29,15 @@ public record BenchSettings(
     return steps.stream().mapToInt(RateStep::seconds).sum();
   }
 
+  /** Returns the highest rate that the steps give in payments a second, or 0. */
+  public static double findMaxAbsoluteRate(List<RateStep> steps) {
+    return steps.stream()
+        .filter(step -> !step.percentOfPeak())
+        .mapToDouble(step -> Math.max(step.startRate(), step.endRate()))
+        .max()
+        .orElse(0);
+  }
+
   /** Returns the settings on which all machines of a fleet must agree. */
   String formatSharedSettings() {
     return List.of(

@@ -1,5 +1,6 @@
 package io.probekv.bench.generator;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -90,5 +91,32 @@ class OpenLoopGeneratorTest {
     Random random = new Random(1);
     assertThat(IntStream.range(0, 100_000).filter(i -> sampler.sampleIndex(random) == 0).count())
         .isBetween(9_400L, 10_200L);
+  }
+
+  @Test
+  void failsArrivalsBeyondTheInFlightLimitWithoutSendingThem() throws InterruptedException {
+    RunRecorder recorder =
+        new RunRecorder(
+            new Schedule(0, List.of(new Schedule.Step(1_000, 1))),
+            System.currentTimeMillis() - 1_000);
+    CompletableFuture<Boolean> reply = new CompletableFuture<>();
+    AtomicInteger sentCount = new AtomicInteger();
+    OpenLoopGenerator generator =
+        new OpenLoopGenerator(
+            recorder,
+            (random, arrivalNanos, unused) -> {
+              sentCount.incrementAndGet();
+              return reply;
+            },
+            100);
+
+    generator.startArrivals(1, new SplittableRandom(1), second -> 1_000);
+    while (recorder.getStep(1).getCount("failures.IN_FLIGHT_LIMIT") < 500) {
+      assertThat(sentCount.get()).isLessThanOrEqualTo(100);
+      Thread.sleep(1);
+    }
+    assertThat(generator.getInFlightCount()).isEqualTo(100);
+    reply.complete(true);
+    generator.awaitCompletion();
   }
 }

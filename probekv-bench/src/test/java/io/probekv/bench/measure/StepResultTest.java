@@ -55,6 +55,22 @@ class StepResultTest {
     assertThat(result.failures()).isEqualTo(Map.of("DEADLOCK", 1L, "OVERLOADED", 2L));
   }
 
+  @Test
+  void blamesTheGeneratorForItsOwnDelayOrASaturatedFeedConsumer() {
+    RunRecorder slowTarget = createRun(5_000, 5_000, 0);
+    slowTarget.getStep(1).recordLatency(Metrics.GENERATOR_DELAY, 9_000_000);
+    RunRecorder slowGenerator = createRun(0, 0, 0);
+    slowGenerator.getStep(1).recordLatency(Metrics.GENERATOR_DELAY, 11_000_000);
+    RunRecorder slowConsumer = createRun(0, 0, 0);
+    slowConsumer
+        .getStep(1)
+        .addCount(Metrics.FEED_BUSY_MICROS, 950_000L * SCHEDULE.getStep(1).seconds());
+
+    assertThat(summarizeRun(slowTarget).generatorLimited()).isFalse();
+    assertThat(summarizeRun(slowGenerator).generatorLimited()).isTrue();
+    assertThat(summarizeRun(slowConsumer).generatorLimited()).isTrue();
+  }
+
   /**
    * Returns 10,000 payments, of which {@code slowCount} exceed 50 ms and {@code stalledCount}
    * exceed 250 ms.

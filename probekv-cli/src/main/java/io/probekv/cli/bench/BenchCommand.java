@@ -98,11 +98,13 @@ public final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     boolean targetsProbeKv = targetOptions.kind != TargetOptions.Kind.POSTGRES;
     boolean ownsCluster = targetsProbeKv && addresses.isEmpty();
-    BenchSettings settings = rateOptions.createSettings(workload, dataOptions);
+    BenchSettings settings = rateOptions.createSettings(workload, dataOptions, fleetOptions.machineCount);
     BiConsumer<Benchmark, TargetResources> scenarioInstaller =
         scenarioOptions.createInstaller(workload, settings, targetsProbeKv);
     targetOptions.validateOptions();
     fleetOptions.validateOptions(targetsProbeKv && !ownsCluster);
+    targetOptions.ownRate =
+        BenchSettings.findMaxAbsoluteRate(settings.steps()) / fleetOptions.machineCount;
     if (!ownsCluster) {
       rejectClusterOptions();
     }

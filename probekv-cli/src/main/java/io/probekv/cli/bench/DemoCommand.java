@@ -72,7 +72,7 @@ public final class DemoCommand implements Callable<Integer> {
     RateOptions rates = new RateOptions();
     rates.rates.add(rate + ":" + seconds);
     rates.warmupSeconds = seconds / 3;
-    BenchSettings settings = rates.createSettings(Workload.PAYMENTS, data);
+    BenchSettings settings = rates.createSettings(Workload.PAYMENTS, data, 1);
     Benchmark benchmark =
         new Benchmark(
             settings,

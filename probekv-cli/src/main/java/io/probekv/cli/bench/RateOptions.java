@@ -22,6 +22,9 @@ final class RateOptions {
   private static final int MAX_RATE = 10_000_000;
   private static final int MAX_STEPS = 100;
 
+  /** About a third of a core. See journal/measurements/generator-capacity.md. */
+  private static final int RATE_PER_THREAD = 150_000;
+
   @Option(
       names = "--rate",
       paramLabel = "[M-]N[%][:S]",
@@ -68,10 +71,10 @@ final class RateOptions {
   @Option(
       names = "--generator-threads",
       paramLabel = "N",
-      description = "Threads that generate arrivals (default: 1).")
-  int generatorThreads = 1;
+      description = "Threads that generate arrivals (default: one per 150000 payments a second).")
+  @Nullable Integer generatorThreads;
 
-  BenchSettings createSettings(Workload workload, DataOptions data) {
+  BenchSettings createSettings(Workload workload, DataOptions data, int machineCount) {
     PaymentMix mix = data.createMix(workload);
     int stepSeconds =
         DataOptions.resolveCount(
@@ -86,7 +89,6 @@ final class RateOptions {
             "--search-from", firstTrialRate, lockBound ? 250 : 4_000, 10, MAX_RATE);
     OptionChecks.requireRange("--warmup-seconds", warmupSeconds, 0, 600);
     OptionChecks.requireRange("--trial-seconds", trialSeconds, 1, 600);
-    OptionChecks.requireRange("--generator-threads", generatorThreads, 1, 64);
     List<RateStep> steps =
         (rates.isEmpty() && workload == Workload.THRASH ? List.of("70%") : rates)
             .stream().map(text -> parseStep(text, stepSeconds)).toList();
@@ -103,11 +105,13 @@ final class RateOptions {
         steps.stream().mapToInt(RateStep::seconds).sum(),
         0,
         Schedule.MAX_SECONDS);
+    double ownRate = BenchSettings.findMaxAbsoluteRate(steps) / Math.max(1, machineCount);
+    int defaultThreadCount = (int) Math.max(1, Math.min(8, Math.ceil(ownRate / RATE_PER_THREAD)));
     return new BenchSettings(
         workload.toString(),
         mix,
         seed,
-        generatorThreads,
+        DataOptions.resolveCount("--generator-threads", generatorThreads, defaultThreadCount, 1, 64),
         warmupSeconds,
         stepSeconds,
         steps,

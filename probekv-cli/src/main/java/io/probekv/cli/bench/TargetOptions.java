@@ -8,6 +8,9 @@ import picocli.CommandLine.Option;
 
 /** Selects and tunes the system under test. */
 final class TargetOptions {
+  /** See journal/measurements/generator-capacity.md. */
+  private static final int RATE_PER_THREAD = 50_000;
+
   enum Kind {
     PROBEKV,
     RESP,
@@ -24,8 +27,8 @@ final class TargetOptions {
   @Option(
       names = "--client-threads",
       paramLabel = "N",
-      description = "Event loops of the client (default: half of the CPUs, 1 to 3).")
-  int threadCount = Math.max(1, Math.min(3, Runtime.getRuntime().availableProcessors() / 2));
+      description = "Event loops of the client (default: half of the CPUs, 1 to 3; above 150000 payments a second, one per 50000).")
+  @Nullable Integer threadCount;
 
   @Option(
       names = "--connections",
@@ -71,6 +74,21 @@ final class TargetOptions {
       description = "Lock merchants before fee accounts at commit, instead of after.")
   boolean locksMerchantFirst;
 
+  /** The highest known rate of this process, in payments a second. */
+  double ownRate;
+
+  /** More loops than the rate needs send smaller batches, which costs the servers CPU time. */
+  int resolveThreadCount() {
+    int cpuCount = Runtime.getRuntime().availableProcessors();
+    int baseCount = Math.max(1, Math.min(3, cpuCount / 2));
+    int countForRate = (int) Math.ceil(ownRate / RATE_PER_THREAD);
+    int defaultCount =
+        countForRate <= 3
+            ? baseCount
+            : Math.max(baseCount, Math.min(countForRate, cpuCount * 3 / 4));
+    return DataOptions.resolveCount("--client-threads", threadCount, defaultCount, 1, 256);
+  }
+
   int resolveConnectionCount() {
     return DataOptions.resolveCount(
         "--connections", connectionCount, kind == Kind.POSTGRES ? 32 : 1_024, 1, 20_000);
@@ -79,7 +97,7 @@ final class TargetOptions {
   void validateOptions() {
     resolveConnectionCount();
     OptionChecks.requireRange("--resp-shared-connections", sharedConnectionCount, 0, 1_000);
-    OptionChecks.requireRange("--client-threads", threadCount, 1, 256);
+    resolveThreadCount();
     OptionChecks.requireRange("--postgres-deadlock-timeout-ms", deadlockTimeoutMs, 0, 60_000);
     if (kind == Kind.POSTGRES
         ? !postgresUrl.startsWith("jdbc:postgresql:")

@@ -54,7 +54,7 @@ final class TargetResources implements AutoCloseable {
 
   /** Returns a new Java client, which is closed with these resources. */
   ProbeKvClient connectClient() {
-    return connectClient(options.threadCount);
+    return connectClient(options.resolveThreadCount());
   }
 
   /** Returns a subscription on a client of its own, as a separate consumer would have. */
@@ -63,8 +63,9 @@ final class TargetResources implements AutoCloseable {
   }
 
   private ProbeKvClient connectClient(int threadCount) {
+    // The generator has its own limit of unfinished transactions.
     ProbeKvClient connected =
-        ProbeKvClient.connect(addresses, clientOptions.withThreadCount(threadCount));
+        ProbeKvClient.connect(addresses, clientOptions.withThreadCount(threadCount).withMaxPendingTransactions(Integer.MAX_VALUE));
     closeActions.push(connected::close);
     return connected;
   }
@@ -127,7 +128,7 @@ final class TargetResources implements AutoCloseable {
   private RespPool createRespPool() {
     return new RespPool(
         getClient().getClusterMap(),
-        options.threadCount,
+        options.resolveThreadCount(),
         options.resolveConnectionCount(),
         options.disablesSharing ? 0 : options.sharedConnectionCount);
   }
