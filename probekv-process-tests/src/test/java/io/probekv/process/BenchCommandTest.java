@@ -15,6 +15,7 @@ import io.probekv.protocol.Write;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -237,6 +238,39 @@ class BenchCommandTest {
 
     assertThat(report.at("/generator_steps/0/answered_per_s").asDouble()).isPositive();
     assertThat(report.toString()).doesNotContain("committed", "slo_met", "audit");
+  }
+
+  @Test
+  void sustainedSearchCountsARateOnlyIfItsFifthMinuteMeetsTheSlo(@TempDir Path directory)
+      throws IOException {
+    Files.writeString(
+        directory.resolve("report.json"),
+        runBench("--seed 11 --rate 100:1,100:1,100:1,100:1,100:1").toString());
+    Path launcher =
+        Files.writeString(
+            directory.resolve("launcher"),
+            """
+            #!/usr/bin/env python3
+            import json, re, sys
+            rate = int(re.search(r"--rate=(\\d+):60", " ".join(sys.argv))[1])
+            report = json.load(open("report.json"))
+            for index, step in enumerate(report["steps"]):
+                step["slo_met"] = index < 4 or rate <= 1400
+            print(json.dumps(report))
+            """);
+    assertThat(launcher.toFile().setExecutable(true)).isTrue();
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                Path.of("../bin/bench-sustained").toAbsolutePath().toString(), "--search-from=1000")
+            .directory(directory.toFile())
+            .redirectErrorStream(true);
+    builder.environment().put("PROBEKV", launcher.toString());
+    String output =
+        new String(builder.start().getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+    assertThat(output)
+        .contains("1250/s SUSTAINED", "1560/s MISSED", "1480/s MISSED", "minute 5: MISSED")
+        .endsWith("Sustained: 1400 payments/s\n");
   }
 
   private static List<String> listKeys() {

@@ -108,7 +108,12 @@ final class ScheduleRunner {
       throws InterruptedException {
     double arrivalsPerFleetPayment =
         settings.mix().computeArrivalsPerPayment() / environment.fleet().getMachineCount();
-    OpenLoopGenerator generator = new OpenLoopGenerator(recorder, workload, OpenLoopGenerator.computeMaxInFlight(recorder.getSchedule().getMaxRate() * arrivalsPerFleetPayment));
+    OpenLoopGenerator generator =
+        new OpenLoopGenerator(
+            recorder,
+            workload,
+            OpenLoopGenerator.computeMaxInFlight(
+                recorder.getSchedule().getMaxRate() * arrivalsPerFleetPayment));
     List<TrafficSource> sources = new ArrayList<>(List.of(generator));
     UsageMeter meter = new UsageMeter(environment);
     try {

@@ -5,8 +5,6 @@ import io.probekv.cli.cluster.FileTrees;
 import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
-import io.probekv.core.auth.Role;
-import io.probekv.server.security.CredentialDirectory;
 import io.probekv.server.storage.ServerIdentity;
 import io.probekv.server.storage.StorageSettings;
 import java.io.IOException;

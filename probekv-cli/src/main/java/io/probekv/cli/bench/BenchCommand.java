@@ -1,9 +1,9 @@
 package io.probekv.cli.bench;
 
-import io.probekv.bench.run.CapacityBenchmark;
 import io.probekv.bench.run.BenchReport;
 import io.probekv.bench.run.BenchSettings;
 import io.probekv.bench.run.Benchmark;
+import io.probekv.bench.run.CapacityBenchmark;
 import io.probekv.bench.run.InterfaceBenchmark;
 import io.probekv.bench.run.ReportFormatter;
 import io.probekv.cli.cluster.ClusterOptions;
@@ -98,7 +98,8 @@ public final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     boolean targetsProbeKv = targetOptions.kind != TargetOptions.Kind.POSTGRES;
     boolean ownsCluster = targetsProbeKv && addresses.isEmpty();
-    BenchSettings settings = rateOptions.createSettings(workload, dataOptions, fleetOptions.machineCount);
+    BenchSettings settings =
+        rateOptions.createSettings(workload, dataOptions, fleetOptions.machineCount);
     BiConsumer<Benchmark, TargetResources> scenarioInstaller =
         scenarioOptions.createInstaller(workload, settings, targetsProbeKv);
     targetOptions.validateOptions();

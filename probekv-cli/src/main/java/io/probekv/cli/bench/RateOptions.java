@@ -111,7 +111,8 @@ final class RateOptions {
         workload.toString(),
         mix,
         seed,
-        DataOptions.resolveCount("--generator-threads", generatorThreads, defaultThreadCount, 1, 64),
+        DataOptions.resolveCount(
+            "--generator-threads", generatorThreads, defaultThreadCount, 1, 64),
         warmupSeconds,
         stepSeconds,
         steps,

@@ -21,13 +21,15 @@ final class TargetOptions {
   @Option(
       names = "--target",
       paramLabel = "T",
-      description = "probekv (the Java client; default), resp, postgres, or responder, which does no work and measures only the load generator.")
+      description =
+          "probekv (the Java client; default), resp, postgres, or responder, which does no work and measures only the load generator.")
   Kind kind = Kind.PROBEKV;
 
   @Option(
       names = "--client-threads",
       paramLabel = "N",
-      description = "Event loops of the client (default: half of the CPUs, 1 to 3; above 150000 payments a second, one per 50000).")
+      description =
+          "Event loops of the client (default: half of the CPUs, 1 to 3; above 150000 payments a second, one per 50000).")
   @Nullable Integer threadCount;
 
   @Option(

@@ -65,7 +65,11 @@ final class TargetResources implements AutoCloseable {
   private ProbeKvClient connectClient(int threadCount) {
     // The generator has its own limit of unfinished transactions.
     ProbeKvClient connected =
-        ProbeKvClient.connect(addresses, clientOptions.withThreadCount(threadCount).withMaxPendingTransactions(Integer.MAX_VALUE));
+        ProbeKvClient.connect(
+            addresses,
+            clientOptions
+                .withThreadCount(threadCount)
+                .withMaxPendingTransactions(Integer.MAX_VALUE));
     closeActions.push(connected::close);
     return connected;
   }
