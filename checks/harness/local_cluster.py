@@ -1,6 +1,5 @@
 """A cluster of `probekv cluster start`."""
 
-import glob
 import json
 import os
 import re
@@ -17,6 +16,7 @@ from typing import Any, Self
 
 from checks.harness import java, pages
 from checks.harness.script import get_base_port, get_launcher, require_setup, wait_or_fail, wait_until
+from checks.harness.wall_clock import create_clock_environment
 
 
 class CommandProcess(subprocess.Popen[bytes]):
@@ -146,20 +146,12 @@ class LocalCluster:
         """Starts a stopped server under libfaketime, which offsets only that process's wall clock."""
         server = self.servers[index]
         self.set_clock_offset(index, offset_seconds)
-        environment = {
-            "LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
-            "FAKETIME_TIMESTAMP_FILE": f"{self.root}/clock-{index}",
-            "FAKETIME_CACHE_DURATION": "1",
-            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-            "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-            "NO_FAKE_STAT": "1",
-        }
         return self.start_command(
             *("server", "--data-dir", server["data_dir"], "--zone", server["zone"], "--listen", server["address"]),
             *("--loops", 1, "--exit-with-pid", os.getpid(), *options),
             *(["--standalone"] if len(self.servers) == 1 else []),
             java_options=f"-Xms256m -Xmx{heap_mb}m",
-            environment=environment,
+            environment=create_clock_environment(Path(self.root, f"clock-{index}")),
         )
 
     def wait_until_ready(self, index: int) -> None:

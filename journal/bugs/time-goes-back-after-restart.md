@@ -3,6 +3,8 @@
 A model tester found it on server processes. All servers were killed, and two of an idle shard started first, with clocks an
 hour behind. Their next commit was 25 s before an acknowledged one of another shard, in the feed and in a snapshot.
 
+The quorum rules below were later [replaced](../decisions/cold-start-time.md), which closed the cases that they leave open.
+
 ## Cause
 
 Starting servers took the time from their wall clocks, and raised it only to their own shards' last timestamps.

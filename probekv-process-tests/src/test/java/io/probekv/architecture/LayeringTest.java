@@ -27,6 +27,7 @@ final class LayeringTest {
   private static final Map<String, Set<String>> ALLOWED_CORE_DEPENDENCIES =
       Map.ofEntries(
           Map.entry("auth", Set.of()),
+          Map.entry("clock", Set.of("expiry", "replication", "runtime", "shard")),
           Map.entry("collection", Set.of()),
           Map.entry("runtime", Set.of("flow")),
           Map.entry("storage", Set.of("runtime")),
@@ -55,6 +56,7 @@ final class LayeringTest {
           Map.entry(
               "node",
               Set.of(
+                  "clock",
                   "deadlock",
                   "flow",
                   "placement",

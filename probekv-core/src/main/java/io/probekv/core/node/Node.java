@@ -1,5 +1,7 @@
 package io.probekv.core.node;
 
+import io.probekv.core.clock.ClusterClock;
+import io.probekv.core.clock.LogSummarizer;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.placement.agent.Placement;
 import io.probekv.core.placement.group.PlacementCopyEditor;
@@ -75,11 +77,7 @@ public final class Node {
             logStore::isDiskFull);
     clock =
         new ClusterClock(
-            loop,
-            placement.getRouter(),
-            context.clockStore,
-            context.diskProof,
-            index -> context.getNode(index).clock);
+            loop, placement.getRouter(), context.clockStore, index -> context.getNode(index).clock);
     coordinator =
         new Coordinator(
             loop,
@@ -151,11 +149,11 @@ public final class Node {
         new ShardHostAdapter(shardHost),
         () -> coordinator.startDraining("was removed from the cluster"));
     if (context.isBootstrapping) {
-      clock.ignoreSilentServers();
+      clock.startInNewCluster();
+    } else {
+      clock.start(new LogSummarizer(replicaHost, shardHost, getRouter(), this::isAssignedGroup));
     }
-    clock.start();
     replicaHost.start();
-    context.diskProof.addLoop(replicaHost.getStatuses());
     if (!context.isBootstrapping) {
       return;
     }

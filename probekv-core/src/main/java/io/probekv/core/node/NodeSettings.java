@@ -9,7 +9,7 @@ import io.probekv.core.txn.context.TxnSettings;
  * The settings that all loops of a server share.
  *
  * @param cacheBytes the memory for cached keys and values on each loop
- * @param synchronizesClocks whether hybrid clocks follow {@link ClusterClock}, or the wall clock
+ * @param synchronizesClocks whether hybrid clocks follow the cluster's time, or the wall clock
  */
 public record NodeSettings(
     TxnSettings txn,

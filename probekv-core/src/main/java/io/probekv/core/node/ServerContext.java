@@ -1,5 +1,6 @@
 package io.probekv.core.node;
 
+import io.probekv.core.clock.ClockStore;
 import io.probekv.core.placement.ActiveVersion;
 import io.probekv.core.replication.host.LocalReplicas;
 import io.probekv.protocol.TxnId;
@@ -21,7 +22,6 @@ public final class ServerContext {
   final boolean isBootstrapping;
   final Consumer<ClusterMap> mapListener;
   final LocalReplicas localReplicas = new LocalReplicas();
-  final DiskProof diskProof = new DiskProof();
   final Map<TxnId, Long> shutdownHolders = new ConcurrentHashMap<>();
   private final Map<Integer, Node> nodesByLoop = new HashMap<>();
 

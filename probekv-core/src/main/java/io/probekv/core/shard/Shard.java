@@ -23,7 +23,6 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.protocol.wire.ClusterVersions;
 import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +102,11 @@ public final class Shard implements StateMachine {
 
   public int getEndSlot() {
     return state.getEndSlot();
+  }
+
+  /** Returns the highest timestamp at which the applied entries let a client see this shard. */
+  public long getMaxLoggedTimestamp() {
+    return Math.max(state.getMaxTimestamp(), state.getCeiling());
   }
 
   public boolean isLeader() {
@@ -387,8 +391,8 @@ public final class Shard implements StateMachine {
     if (getLeaderId() != 0 && log.getAppliedTerm() == log.getTerm()) {
       recordRejoin();
     }
-    // Only a leader logs renewals, and only from this cluster version on.
-    if (getLeaderId() != 0 && environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND) {
+    // Only a leader logs renewals.
+    if (getLeaderId() != 0) {
       state.getData().getRetainedSnapshots().advanceLeaseAges(periodMs);
     }
     if (leader != null) {

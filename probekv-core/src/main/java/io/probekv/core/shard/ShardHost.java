@@ -30,7 +30,6 @@ import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.FeedMessage;
 import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.protocol.wire.ClusterVersions;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
@@ -196,9 +195,7 @@ public final class ShardHost {
       leader.getFeed().handleRequest(request, onReply);
     } else {
       int leaderId = shard == null ? environment.router.getLeader(shardId) : shard.getLeaderId();
-      if (request instanceof FeedRequest.Read read
-          && leaderId != 0
-          && environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND) {
+      if (request instanceof FeedRequest.Read read && leaderId != 0) {
         environment.loop.send(leaderId, new FeedMessage.ReportFeedReader(shardId, read.leaseId()));
       }
       onReply.accept(new ClusterReply.Feed(new FeedReply.Redirect(leaderId)));

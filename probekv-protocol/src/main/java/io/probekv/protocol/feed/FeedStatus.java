@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param retentionMs the operator's retention, or 0
  * @param startTimestamp the shard has every commit after it
  * @param resolvedTimestamp the shard will get no further commit at or before it; 0 if unknown
- * @param wallClock not used; only servers of commit 575246bb set it
+ * @param wallClock reserved; always null
  */
 public record FeedStatus(
     int endSlot,

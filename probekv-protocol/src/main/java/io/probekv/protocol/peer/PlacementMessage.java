@@ -168,8 +168,9 @@ public sealed interface PlacementMessage extends PeerMessage {
   /**
    * The sender's cluster time or, unless that {@code isSet}, its wall clock.
    *
-   * @param minTimeMicros unless {@code isWaiting}, no earlier than the sender's previous process
-   * @param isWaiting whether the sender's clock awaits other servers, or the end of that process
+   * @param minTimeMicros the least time that the cluster may start with, as far as the sender knows
+   * @param isWaiting whether a receiver that ignores {@code report} must not count this reading
+   * @param report null if {@code isSet}, in a new cluster, or from a server of release 1.1.0
    */
   @Tag(172)
   record ClockReading(
@@ -177,10 +178,11 @@ public sealed interface PlacementMessage extends PeerMessage {
       boolean isSet,
       boolean requestsReply,
       @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) long minTimeMicros,
-      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) boolean isWaiting)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) boolean isWaiting,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) @Nullable StartupReport report)
       implements PlacementMessage {
     public ClockReading(long timeMicros, boolean isSet, boolean requestsReply) {
-      this(timeMicros, isSet, requestsReply, 0, false);
+      this(timeMicros, isSet, requestsReply, 0, false, null);
     }
   }
 

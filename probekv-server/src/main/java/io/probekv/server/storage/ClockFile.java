@@ -1,7 +1,7 @@
 package io.probekv.server.storage;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.probekv.core.node.ClockStore;
+import io.probekv.core.clock.ClockStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;

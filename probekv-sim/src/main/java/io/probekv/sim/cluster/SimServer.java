@@ -2,7 +2,7 @@ package io.probekv.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.probekv.core.node.ClockStore;
+import io.probekv.core.clock.ClockStore;
 import io.probekv.core.node.Node;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.node.ServerContext;
@@ -33,7 +33,7 @@ public final class SimServer {
   private final ServerInfo info;
   private final NodeSettings settings;
   private final SimDisk disk;
-  private ClockStore clockStore = new SimClockStore();
+  private ClockStore clockStore = new SimClockStore(0);
   private final Set<SimConnection> connections = new LinkedHashSet<>();
   private ClusterMap map;
   private Release release = Release.getCurrent();
@@ -157,7 +157,22 @@ public final class SimServer {
 
   /** Deletes the saved time of a stopped server, which a wipe of its {@link SimDisk} keeps. */
   public void deleteSavedTime() {
-    clockStore = new SimClockStore();
+    clockStore = new SimClockStore(0);
+  }
+
+  /**
+   * Copies the disk, the saved time and the map. The returned task restores them on the stopped
+   * server.
+   */
+  public Runnable copyDirectory() {
+    SimDisk.Image image = disk.copyImage();
+    long savedMicros = clockStore.getSavedMicros();
+    ClusterMap savedMap = map;
+    return () -> {
+      disk.restoreImage(image);
+      clockStore = new SimClockStore(savedMicros);
+      map = savedMap;
+    };
   }
 
   /** Makes the wall clock jump. The skew outlives a restart. */

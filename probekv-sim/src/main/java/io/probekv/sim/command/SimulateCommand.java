@@ -20,6 +20,7 @@ import picocli.CommandLine.Option;
     name = "simulate",
     subcommands = {
       RaftCommand.class,
+      RestartsCommand.class,
       FleetCommand.class,
       TimelineCommand.class,
       CountersCommand.class,

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The last commit is on two servers. All restart with slow wall clocks, but one of the two stays
@@ -22,7 +23,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class LostSavedTimeTest extends TwoShardFixture {
   enum DiskFault {
     WIPE,
-    CLOCK_FILE_LOSS,
     REBOOT
   }
 
@@ -42,9 +42,13 @@ final class LostSavedTimeTest extends TwoShardFixture {
     silent.kill();
   }
 
-  @Test
-  void currentDiskGivesTheTimeWithoutTheSilentServer() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void currentDiskGivesTheTimeWithoutTheSilentServer(boolean losesSavedTime) {
     witness.kill();
+    if (losesSavedTime) {
+      witness.deleteSavedTime();
+    }
 
     startWithSlowClocks(others);
 
@@ -84,9 +88,7 @@ final class LostSavedTimeTest extends TwoShardFixture {
     }
     witness.kill();
     witness.deleteSavedTime();
-    if (fault == DiskFault.WIPE) {
-      witness.getDisk().wipe();
-    }
+    witness.getDisk().wipe();
   }
 
   private void startWithSlowClocks(List<SimServer> servers) {

@@ -37,7 +37,6 @@ final class StaggeredRestartTest extends TwoShardFixture {
     super(NodeSettings.DEFAULT);
   }
 
-  /** A server that stops before it has saved any time counts toward no quorum. */
   private void stopEarlyServersAndCommit(boolean hasSavedTime) {
     if (hasSavedTime) {
       simulator.runForMs(1000);
@@ -101,16 +100,12 @@ final class StaggeredRestartTest extends TwoShardFixture {
 
   @ParameterizedTest
   @ValueSource(longs = {0, -10_000, -HOUR_MS})
-  void serversWithoutASavedTimeWaitForTheThirdVoterOfTheirShard(long skewMs) {
+  void serversWithoutASavedTimeResumeAtALaterTimeFromTheirLogs(long skewMs) {
     stopEarlyServersAndCommit(/* hasSavedTime= */ false);
     long earlierMicros = readClusterTime(getLeader(1));
     lateServers.forEach(SimServer::kill);
     startServers(earlyServers.subList(0, 2), skewMs);
     startServers(lateServers.subList(0, 2), skewMs);
-    assertThat(coordinator.getNode(0).describeClockWait())
-        .contains(List.of(observer.getId()).toString());
-
-    startServers(List.of(observer), skewMs);
 
     assertThat(coordinator.getNode(0).describeClockWait()).isEmpty();
     assertThat(readClusterTime(coordinator)).isGreaterThan(earlierMicros);

@@ -66,7 +66,7 @@ final class Replica
   final HardStateStore hardStateStore;
   final StoredState storedState;
   final AppliedState appliedState;
-  private final ReplicaState state;
+  final ReplicaState state;
   private final RaftLog log;
   private final RecoveryStatus recoveryStatus;
   private final Fencing fencing;

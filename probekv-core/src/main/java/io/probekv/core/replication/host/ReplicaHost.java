@@ -234,6 +234,10 @@ public final class ReplicaHost {
         .orElse(0);
   }
 
+  public List<LocalLog> listLogs() {
+    return table.getReplicas().stream().map(LocalLog::new).toList();
+  }
+
   public int getLeadershipCount() {
     return (int) table.getReplicas().stream().filter(Replica::isLeader).count();
   }

@@ -10,11 +10,11 @@ import java.util.Set;
  * effect when it is appended, so its quorum can commit it without any other member's knowledge.
  * Later memberships need that commit, so one step covers them all.
  */
-final class MembershipSuccessors {
+public final class MembershipSuccessors {
   private MembershipSuccessors() {}
 
   /** Returns whether {@code serverIds} include a quorum of {@code membership} or of a successor. */
-  static boolean containsAnyQuorum(Membership membership, Set<Integer> serverIds) {
+  public static boolean containsAnyQuorum(Membership membership, Set<Integer> serverIds) {
     return membership.containsQuorum(serverIds)
         || listSuccessors(membership).stream()
             .anyMatch(successor -> successor.containsQuorum(serverIds));

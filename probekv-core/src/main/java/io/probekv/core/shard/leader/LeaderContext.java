@@ -15,7 +15,6 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.protocol.wire.ClusterVersions;
 import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
@@ -61,11 +60,7 @@ public final class LeaderContext {
         || !state.mayHaveTtls()) {
       return null;
     }
-    var reading =
-        new ShardCommand.ClockReading(environment.clock.nextTimestamp(), state.readShardTime());
-    return environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND
-        ? reading
-        : new ShardCommand.RaiseCeiling(0, null, reading);
+    return new ShardCommand.ClockReading(environment.clock.nextTimestamp(), state.readShardTime());
   }
 
   /** Returns the end of the slots that this leader serves, which a proposed split has lowered. */

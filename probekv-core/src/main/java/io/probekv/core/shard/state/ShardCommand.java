@@ -119,7 +119,7 @@ public sealed interface ShardCommand {
   /**
    * Lets leaders serve snapshots up to {@code timestamp}. A later leader's clock starts there.
    *
-   * @param clockReading that command at cluster version 1, where release 1.0.0 must skip it
+   * @param clockReading that command, in entries that were logged at cluster version 1
    */
   @Tag(4)
   record RaiseCeiling(

@@ -1,4 +1,4 @@
-package io.probekv.core.node;
+package io.probekv.core.clock;
 
 /** Keeps a recent reading of the cluster's time through a restart of the server. */
 public interface ClockStore {

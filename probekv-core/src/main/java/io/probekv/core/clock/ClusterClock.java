@@ -1,4 +1,4 @@
-package io.probekv.core.node;
+package io.probekv.core.clock;
 
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Interval;
@@ -8,22 +8,26 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.peer.LogSummary;
 import io.probekv.protocol.peer.PlacementMessage.ClockReading;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The physical time of one loop's hybrid clocks: the monotonic clock plus an offset that only
  * rises. Servers exchange readings and adopt the highest, so they agree within a message delay.
  *
  * <p>A starting server takes the time of a running one. Wall clocks only set the time of a cluster
- * whose servers all start together, and never below the times in {@link StartupReadings}. Loop 0
- * does the exchanges. See journal/decisions/shard-time.md.
+ * whose servers all start together, and never below a timestamp in any shard's log; see {@link
+ * ShardCoverage}. Loop 0 does the exchanges. See journal/decisions/shard-time.md.
  */
-final class ClusterClock {
+public final class ClusterClock {
   private static final long TICK_MS = 100;
 
   /** Bounds the drift between monotonic clocks to about a message delay. */
@@ -37,6 +41,12 @@ final class ClusterClock {
   /** How far the time may have passed the saved one: an interval, a tick and a write. */
   private static final long MAX_UNSAVED_MICROS = 1_000_000;
 
+  /** How far a commit's timestamp may exceed the logged ones: 1 for each of its dependencies. */
+  private static final long MAX_UNLOGGED_MICROS = 20_000;
+
+  private static final String WAIT_REMEDY =
+      " (start them, or check the wall clocks and run 'probekv trust-disk')";
+
   private static final int MAX_DEFERRED_MESSAGES = 1024;
   private static final long MAX_DEFERRED_BYTES = 16 << 20;
   private static final long NO_OFFSET = Long.MIN_VALUE / 2;
@@ -49,9 +59,12 @@ final class ClusterClock {
   private final ArrayDeque<Runnable> deferredDeliveries = new ArrayDeque<>();
   private final ClockStore store;
   private final long startMonotonicMicros;
-  private final StartupReadings startupReadings;
+  private final StartupPoll poll;
 
-  /** False if no silent server can have used a later time, or if an operator has declared that. */
+  /** Whether this process creates the cluster, which then has no log to report or to wait for. */
+  private boolean isNewCluster;
+
+  /** False in a new cluster, or if an operator has ended the wait for silent servers. */
   private boolean requiresAllShards = true;
 
   /** The last saved time, or 0. Until the clock is set, it is that of the previous process. */
@@ -64,76 +77,90 @@ final class ClusterClock {
   private int exchangeCount;
   private long deferredBytes;
 
-  // The state of startupReadings at the last tick. A scan of the map for each reading is too slow.
-  private volatile List<Integer> silentIds = List.of();
+  /** This loop's logs at its last tick, or null while they are being read. */
+  private volatile LogSummarizer.@Nullable Result loopLogs;
+
+  /** The logs of all loops at the last tick, or null while this server cannot report them. */
+  private @Nullable List<LogSummary> serverLogs;
+
+  private long maxLoggedTimestamp;
   private volatile List<Integer> awaitedIds = List.of();
 
-  ClusterClock(
-      Loop loop,
-      ShardRouter router,
-      ClockStore store,
-      DiskProof diskProof,
-      IntFunction<ClusterClock> getClockOfLoop) {
+  public ClusterClock(
+      Loop loop, ShardRouter router, ClockStore store, IntFunction<ClusterClock> getClockOfLoop) {
     this.store = store;
     savedMicros = store.getSavedMicros();
     startMonotonicMicros = loop.readMonotonicMicros();
-    startupReadings =
-        new StartupReadings(
-            loop.getServerId(),
-            () -> savedMicros > 0 && diskProof.isProven(loop.getLoopCount()),
-            loop::getMonotonicMs);
+    poll = new StartupPoll(loop.getServerId(), loop::getMonotonicMs);
     this.loop = loop;
     this.router = router;
     this.getClockOfLoop = getClockOfLoop;
-    checkStartupReadings();
+    awaitedIds = new ShardCoverage().listAwaitedServers(router.getClusterMap());
   }
 
-  HybridClock createHybridClock() {
+  public HybridClock createHybridClock() {
     // Not the turn's cached time: the turn can read requests that arrived after a pause inside it.
     HybridClock clock = new HybridClock(() -> loop.readMonotonicMicros() + offsetMicros);
     hybridClocks.add(clock);
     return clock;
   }
 
-  void start() {
+  public void startInNewCluster() {
+    isNewCluster = true;
+    ignoreSilentServers();
     tick();
   }
 
+  /** The replicas of {@code summarizer} must be opened in the same turn. */
+  public void start(LogSummarizer summarizer) {
+    tick();
+    // Until then a running peer has usually sent the time, so no log is read.
+    loop.schedule(TICK_MS / 2, () -> summarizeLogs(summarizer));
+  }
+
+  private void summarizeLogs(LogSummarizer summarizer) {
+    if (isSet()) {
+      summarizer.stopScans();
+    } else {
+      loopLogs = summarizer.summarizeLogs();
+      loop.schedule(TICK_MS, () -> summarizeLogs(summarizer));
+    }
+  }
+
   /** Returns whether the clock has a time. Until then, shards must choose no timestamps. */
-  boolean isSet() {
+  public boolean isSet() {
     return offsetMicros != NO_OFFSET;
   }
 
   /** Lets the servers that answer set the time, without those of the other shards. */
-  void ignoreSilentServers() {
+  public void ignoreSilentServers() {
     requiresAllShards = false;
-    checkStartupReadings();
+    awaitedIds = List.of();
   }
 
   /** Returns which servers keep this server's clocks from being set, or the empty string. */
-  String describeWait() {
+  public String describeWait() {
     if (isSet()) {
       return "";
     }
-    ClusterClock first = getClockOfLoop.apply(0);
-    List<Integer> serverIds = first.silentIds.isEmpty() ? first.awaitedIds : first.silentIds;
-    return serverIds.isEmpty() ? "" : ReplicaStatus.CLOCK_WAIT_REASON + serverIds;
+    List<Integer> serverIds = getClockOfLoop.apply(0).awaitedIds;
+    return serverIds.isEmpty() ? "" : ReplicaStatus.CLOCK_WAIT_REASON + serverIds + WAIT_REMEDY;
   }
 
   /** Runs {@code delivery} once the clock is set. Beyond the queue's bound, its message is lost. */
-  void deferDelivery(long sizeBytes, Runnable delivery) {
+  public void deferDelivery(long sizeBytes, Runnable delivery) {
     if (deferredDeliveries.size() < MAX_DEFERRED_MESSAGES && deferredBytes < MAX_DEFERRED_BYTES) {
       deferredBytes += sizeBytes;
       deferredDeliveries.add(delivery);
     }
   }
 
-  void handleReading(int senderId, ClockReading reading) {
+  public void handleReading(int senderId, ClockReading reading) {
     if (reading.isSet()) {
       wallClockPeerId = senderId == wallClockPeerId ? 0 : wallClockPeerId;
       publishTime(reading.timeMicros());
     } else if (!isSet() || senderId == wallClockPeerId) {
-      startupReadings.addReading(senderId, reading);
+      poll.addReading(senderId, reading);
       // A time that is too high would stay. One that waited in a socket is raised by the next.
       if (tryPublishWallClock(Math.min(reading.timeMicros(), readWallClockMicros()))) {
         wallClockPeerId = senderId;
@@ -147,10 +174,11 @@ final class ClusterClock {
   /** Returns false while a server may have used a later time than it would publish. */
   private boolean tryPublishWallClock(long wallClockMicros) {
     boolean isAfterAllProcesses =
-        isSet() || (isAfterPreviousProcess(wallClockMicros) && awaitedIds.isEmpty());
+        isSet()
+            || (isAfterPreviousProcess(wallClockMicros)
+                && (!requiresAllShards || poll.isCovered()));
     if (isAfterAllProcesses) {
-      long minTimeMicros =
-          Math.max(isSet() ? 0 : computeMinTime(), startupReadings.getMinTimeMicros());
+      long minTimeMicros = Math.max(isSet() ? 0 : computeMinTime(), poll.getMinTimeMicros());
       publishTime(Math.max(wallClockMicros, minTimeMicros));
     }
     return isAfterAllProcesses;
@@ -160,7 +188,9 @@ final class ClusterClock {
   private long computeMinTime() {
     long uptimeMicros = loop.getMonotonicMicros() - startMonotonicMicros;
     boolean isWallClockBehind = readWallClockMicros() < savedMicros + uptimeMicros;
-    return savedMicros + MAX_UNSAVED_MICROS + (isWallClockBehind ? uptimeMicros : 0);
+    return Math.max(
+        savedMicros + MAX_UNSAVED_MICROS + (isWallClockBehind ? uptimeMicros : 0),
+        maxLoggedTimestamp + MAX_UNLOGGED_MICROS);
   }
 
   private boolean isAfterPreviousProcess(long wallClockMicros) {
@@ -182,12 +212,7 @@ final class ClusterClock {
       return;
     }
     if (!isSet()) {
-      checkStartupReadings();
-      ClockReading request = createReading(true);
-      listStartupPeers().forEach(peerId -> loop.send(peerId, request));
-      if (isQuorumAlone()) {
-        tryPublishWallClock(readWallClockMicros());
-      }
+      pollServers();
       return;
     }
     long timeMicros = loop.getMonotonicMicros() + offsetMicros;
@@ -200,10 +225,33 @@ final class ClusterClock {
     }
   }
 
-  private void checkStartupReadings() {
-    ClusterMap map = router.getClusterMap();
-    silentIds = requiresAllShards ? startupReadings.listSilentServers(map) : List.of();
-    awaitedIds = requiresAllShards ? startupReadings.listAwaitedServers(map) : List.of();
+  private void pollServers() {
+    Collection<Integer> targetIds = isNewCluster ? listPeers() : startPollRound();
+    ClockReading request = createReading(true);
+    targetIds.forEach(serverId -> loop.send(serverId, request));
+    if (isQuorumAlone()) {
+      tryPublishWallClock(readWallClockMicros());
+    }
+  }
+
+  private Set<Integer> startPollRound() {
+    serverLogs = isAfterPreviousProcess(readWallClockMicros()) ? collectLoopLogs() : null;
+    Set<Integer> targetIds = poll.startRound(router.getClusterMap(), listPeers(), serverLogs);
+    awaitedIds = requiresAllShards ? poll.getAwaitedIds() : List.of();
+    return targetIds;
+  }
+
+  private @Nullable List<LogSummary> collectLoopLogs() {
+    List<LogSummary> logs = new ArrayList<>();
+    for (int index = 0; index < loop.getLoopCount(); index++) {
+      LogSummarizer.Result result = getClockOfLoop.apply(index).loopLogs;
+      if (result == null) {
+        return null;
+      }
+      logs.addAll(result.logs());
+      maxLoggedTimestamp = Math.max(maxLoggedTimestamp, result.maxTimestamp());
+    }
+    return logs;
   }
 
   /** The placement leader connects all servers. The other peers do while it is unreachable. */
@@ -273,25 +321,17 @@ final class ClusterClock {
       return new ClockReading(loop.getMonotonicMicros() + offsetMicros, true, requestsReply);
     }
     long wallClockMicros = readWallClockMicros();
-    boolean isAfterPreviousProcess = isAfterPreviousProcess(wallClockMicros);
+    long minTimeMicros =
+        serverLogs != null || isAfterPreviousProcess(wallClockMicros)
+            ? computeMinTime()
+            : savedMicros;
     return new ClockReading(
         wallClockMicros,
         false,
         requestsReply,
-        isAfterPreviousProcess ? computeMinTime() : savedMicros,
-        !isAfterPreviousProcess || !silentIds.isEmpty());
-  }
-
-  /** A server asks beyond its peers only if those cannot give it the time. */
-  private Stream<Integer> listStartupPeers() {
-    if (!requiresAllShards || (startupReadings.isEmpty() && !isQuorumAlone())) {
-      return listPeers().stream();
-    }
-    Stream<Integer> others =
-        router.getClusterMap().servers().stream()
-            .map(ServerInfo::id)
-            .filter(id -> id != loop.getServerId() && !startupReadings.isCurrent(id));
-    return Stream.concat(listPeers().stream(), others).distinct();
+        Math.max(minTimeMicros, poll.getMinTimeMicros()),
+        /* isWaiting= */ true,
+        isNewCluster ? null : poll.createReport(serverLogs));
   }
 
   private boolean isQuorumAlone() {
