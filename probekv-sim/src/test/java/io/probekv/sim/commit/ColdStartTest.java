@@ -6,10 +6,6 @@ import io.probekv.core.node.NodeSettings;
 import io.probekv.core.replication.host.ReplicaHost;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.ClusterRequest;
-import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.client.TxnOptions;
-import io.probekv.protocol.client.TxnReply;
-import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.peer.PlacementMessage;
@@ -17,7 +13,6 @@ import io.probekv.protocol.peer.PlacementMessage.ClockReading;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.cluster.SimServer;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -77,7 +72,7 @@ final class ColdStartTest extends TwoShardFixture {
     witness.getProcess().resume();
     simulator.runUntil("a leader", 5000, () -> cluster.getLeaderId(1) != 0);
     commitWrite(getLeader(1), createAdd(firstKey, 1));
-    long earlierTimestamp = awaitTimestamp(startSnapshot(leader, firstKey));
+    long earlierTimestamp = readSnapshotTimestamp(leader, firstKey);
     killServersExcept();
 
     assertResumesLaterWithout(leader, earlierTimestamp);
@@ -163,15 +158,14 @@ final class ColdStartTest extends TwoShardFixture {
   private long commitAfterOutage(SimServer server, Key key) {
     simulator.runForMs(OUTAGE_MS);
     commitWrite(server, createAdd(key, 1));
-    return awaitTimestamp(startSnapshot(server, key));
+    return readSnapshotTimestamp(server, key);
   }
 
   private void assertResumesLaterWithout(SimServer missing, long earlierTimestamp) {
     preventElection();
     startServersExcept(missing);
 
-    assertThat(awaitTimestamp(startSnapshot(getLeader(2), secondKey)))
-        .isGreaterThan(earlierTimestamp);
+    assertThat(readSnapshotTimestamp(getLeader(2), secondKey)).isGreaterThan(earlierTimestamp);
   }
 
   private void assertResumesLaterOnlyWith(SimServer missing, long earlierTimestamp) {
@@ -184,8 +178,7 @@ final class ColdStartTest extends TwoShardFixture {
     missing.start();
     simulator.runForMs(3000);
 
-    assertThat(awaitTimestamp(startSnapshot(getLeader(2), secondKey)))
-        .isGreaterThan(earlierTimestamp);
+    assertThat(readSnapshotTimestamp(getLeader(2), secondKey)).isGreaterThan(earlierTimestamp);
   }
 
   /** An election would apply the log of shard 1, and so reveal its timestamps and splits. */
@@ -197,16 +190,5 @@ final class ColdStartTest extends TwoShardFixture {
     cluster.getServers().forEach(server -> server.setClockSkewMs(-3_600_000));
     cluster.getServers().stream().filter(server -> server != missing).forEach(SimServer::start);
     simulator.runForMs(3000);
-  }
-
-  private CompletableFuture<Reply> startSnapshot(SimServer server, Key key) {
-    return server
-        .openConnection(0)
-        .sendRequest(
-            new TxnRequest.Scan(1, TxnOptions.READ_ONLY, Key.of("{" + key + "}"), new byte[0], 1));
-  }
-
-  private long awaitTimestamp(CompletableFuture<Reply> page) {
-    return ((TxnReply.Page) cluster.awaitReply(page)).snapshotTimestamp();
   }
 }

@@ -3,14 +3,8 @@ package io.probekv.sim.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
-import io.probekv.protocol.Key;
-import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.client.TxnOptions;
-import io.probekv.protocol.client.TxnReply;
-import io.probekv.protocol.client.TxnRequest;
 import io.probekv.sim.cluster.SimServer;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -38,7 +32,7 @@ final class LostSavedTimeTest extends TwoShardFixture {
     others.stream().filter(server -> !server.equals(witness)).forEach(SimServer::kill);
     simulator.runForMs(25_000);
     commitWrite(silent, createAdd(firstKey, 1));
-    earlierTimestamp = awaitTimestamp(startSnapshot(silent, firstKey));
+    earlierTimestamp = readSnapshotTimestamp(silent, firstKey);
     silent.kill();
   }
 
@@ -52,8 +46,7 @@ final class LostSavedTimeTest extends TwoShardFixture {
 
     startWithSlowClocks(others);
 
-    assertThat(awaitTimestamp(startSnapshot(coordinator, secondKey)))
-        .isGreaterThan(earlierTimestamp);
+    assertThat(readSnapshotTimestamp(coordinator, secondKey)).isGreaterThan(earlierTimestamp);
   }
 
   @ParameterizedTest
@@ -65,8 +58,7 @@ final class LostSavedTimeTest extends TwoShardFixture {
     assertThat(others).allMatch(server -> !server.getNode(0).describeClockWait().isEmpty());
     startWithSlowClocks(List.of(silent));
 
-    assertThat(awaitTimestamp(startSnapshot(coordinator, secondKey)))
-        .isGreaterThan(earlierTimestamp);
+    assertThat(readSnapshotTimestamp(coordinator, secondKey)).isGreaterThan(earlierTimestamp);
   }
 
   @Test
@@ -96,16 +88,5 @@ final class LostSavedTimeTest extends TwoShardFixture {
     servers.forEach(server -> server.setClockSkewMs(-3_600_000));
     servers.forEach(SimServer::start);
     simulator.runForMs(3000);
-  }
-
-  private CompletableFuture<Reply> startSnapshot(SimServer server, Key key) {
-    return server
-        .openConnection(0)
-        .sendRequest(
-            new TxnRequest.Scan(1, TxnOptions.READ_ONLY, Key.of("{" + key + "}"), new byte[0], 1));
-  }
-
-  private long awaitTimestamp(CompletableFuture<Reply> page) {
-    return ((TxnReply.Page) cluster.awaitReply(page)).snapshotTimestamp();
   }
 }

@@ -8,6 +8,9 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.wire.ClusterVersions;
@@ -140,6 +143,13 @@ public abstract class TwoShardFixture {
 
   final List<String> awaitValues(CompletableFuture<Reply> reply) {
     return SimTransaction.decodeValues(cluster.awaitReply(reply));
+  }
+
+  final long readSnapshotTimestamp(SimServer server, Key key) {
+    TxnRequest scan =
+        new TxnRequest.Scan(1, TxnOptions.READ_ONLY, Key.of("{" + key + "}"), new byte[0], 1);
+    return ((TxnReply.Page) cluster.awaitReply(server.openConnection(0).sendRequest(scan)))
+        .snapshotTimestamp();
   }
 
   /** Locks and reads both keys, so it also fails if a lock has leaked. */
