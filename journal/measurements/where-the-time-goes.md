@@ -39,15 +39,15 @@ balance was right. **The audit failed on promise 3:** of 40,588 constructed cycl
 |---|---|---|---|---|
 | A typical payment | 40.8 ms | 7.3 ms | 5.6 | Three round trips of 2 ms (read, commit, replicate) and one sync of 1.3 ms. Today's protocol has a fourth round trip. |
 | The slowest 1% | From 1.5 s; mean 12.1 s | 7.3 ms | Over 200 | The same |
-| Server CPU a payment | 1,340 µs, and 2,200 µs in the tunnels | 8 µs | 170 | A prototype with three replicas, TCP and fsync, with full batches. At 375 payments a second per server, a batch has one payment. |
-| Packets a payment | 16 to 17 | 8 | 2 | Unbatched: two replies to the client, two for the second shard's prepare, and two to replicate each prepare |
+| Server CPU a payment | 1,340 µs, and 2,300 µs in the tunnels | 8 µs | 170 | A prototype with three replicas, TCP and fsync, with full batches. At 375 payments a second per server, a batch has one payment. |
+| Packets a payment | 14 to 17 | 8 | 2 | Unbatched: two replies to the client, two for the second shard's prepare, and two to replicate each prepare |
 
 ### Phases of the run
 
 | Phase | Half had finished | 90% | The last | Long tail | Why the last were last |
 |---|---|---|---|---|---|
 | Start and `init`, by server | 9.4 s | 10.4 s | 11.8 s | 1.4 s | Three of the last five were the placement group's replicas. |
-| Loading 2 billion keys, by generator | 93 s | 98 s | 102 s | 4 s | Waiting for others: all generators wait for the same slow shards. By keys, half were loaded at 48 s and 90% at 69 s, so the last tenth took 33 s. |
+| Loading 2 billion keys, by generator | 93 s | 98 s | 102 s | 4 s | Probably waiting for the same slow shards. By keys, half were loaded at 48 s and 90% at 69 s, so the last tenth took 33 s. |
 | The audit, by generator | 59 s | 60 s | 60 s | Under 1 s | They end together, after resolving 599,952 unknown outcomes. |
 
 ### Phases of a payment
@@ -89,12 +89,12 @@ for another 38%.** It made 1,560 turns a second for 375 payments. The generators
 
 | Payments | Cause | Evidence |
 |---|---|---|
-| Typical | Every hop | Hops and replication are 92% of the time. The floor's four idle-process round trips took 15 to 19 ms, so a hop between loops costs twice the network's. 395 servers served the longest phase of some typical payment. |
+| Typical | Every hop | Hops and replication are 95% of the time. The floor's four idle-process round trips took 15 to 19 ms, so a hop between loops costs twice the network's. 395 servers served the longest phase of some typical payment. |
 | p90 to p99 | Machines with steal time and busy loops | 20 servers served a third of the longest phases. The top ten had 12 to 33% steal time, against a median of 8%, and loops 77 to 98% busy. |
 | Slowest 1%, and the failures | **Three saturated servers, and waiting for them** | The only loops above 90% were those of servers 398, 399 and 400. They had turns of seconds, and spent up to 14% of the time in collector pauses, against a median of 0.07%. In 62% of the slowest payments the longest phase was failed attempts, and in 22% a lock wait. 44% of the traced settlements were among them. |
 
 **Those three servers are the placement group's replicas:** `InitialMap` puts the group on the last shard's servers, and it shares
-their only loop. Their steal time was about 20%, and eleven machines with over 25% were not saturated. Server 398 was judged slow three times, and its
+their only loop. Their steal time was about 20%, and eleven machines with over 25% were not saturated. Server 398 was judged slow at least twice, and its
 leaderships still rose from 5 to 10, so the balancer had stopped helping just where it was needed. No profile was taken. Whether the
 placement work saturated them, or the three shared a hot shard, is therefore a guess; the first fits the 7,000 to 10,000 placement messages a second.
 
@@ -111,4 +111,4 @@ At 300,000 offered for 12 s, 280,581 a second committed with a median of 128 ms,
 2. **Replication is the largest phase,** at over twice a prepare's round trip, although both are one round trip. Split it into the packet gap, the deferred follower and the follower's sync before changing it.
 3. **The tail needs work to move away from a stalled server.** Keep the placement group off the payments' loop, bound its work per turn, and reproduce this collapse in the simulator with one slow placement leader.
 
-The wrong guess was that hot keys or cold data would set the typical payment's time at this size. They are 2% of it.
+Hot keys and cold data, the other two candidates, are 2% of a typical payment.
