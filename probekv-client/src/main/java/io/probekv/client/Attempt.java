@@ -2,6 +2,7 @@ package io.probekv.client;
 
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.RequestException;
@@ -606,9 +607,7 @@ final class Attempt implements ScanRecovery.Owner {
     ErrorCode code = cause.code();
     // The coordinator has already ended a refused attempt; a rollback would add to the overload.
     openOnServer &= code != ErrorCode.OVERLOADED;
-    if (code == ErrorCode.UNAVAILABLE
-        && connection != null
-        && cause.message().endsWith(" is shutting down")) {
+    if (cause.getReason() == FailureReason.SHUTTING_DOWN && connection != null) {
       loop.markStopping(connection.getAddress());
     }
     suspectCoordinator(code);

@@ -2,6 +2,7 @@ package io.probekv.client;
 
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.client.Reply;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,8 @@ public final class ProbeKvException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   private final ErrorCode code;
+  private final ErrorCode ownCode;
+  private final FailureReason reason;
   private final String detail;
   private final long age;
   private final int retryAfterMs;
@@ -25,6 +28,16 @@ public final class ProbeKvException extends RuntimeException {
     this(new Reply.Failure(code, detail, age, cycle, retryAfterMs));
   }
 
+  public ProbeKvException(
+      ErrorCode code,
+      FailureReason reason,
+      String detail,
+      long age,
+      @Nullable DeadlockCycle cycle,
+      int retryAfterMs) {
+    this(new Reply.Failure(code, detail, age, cycle, retryAfterMs).withReason(reason));
+  }
+
   /** Wraps a reply without a stack trace, which would show only the client's event loop. */
   ProbeKvException(Reply.Failure failure) {
     this(failure, null, false);
@@ -33,6 +46,8 @@ public final class ProbeKvException extends RuntimeException {
   ProbeKvException(Reply.Failure failure, @Nullable Throwable cause, boolean hasStackTrace) {
     super(failure.code() + " " + failure.message(), cause, true, hasStackTrace);
     this.code = failure.code();
+    this.ownCode = failure.getOwnFailure().code();
+    this.reason = failure.getReason();
     this.detail = failure.message();
     this.age = failure.age();
     this.retryAfterMs = failure.retryAfterMs();
@@ -48,7 +63,12 @@ public final class ProbeKvException extends RuntimeException {
    * no other, any code but {@code OUTCOME_UNKNOWN} means that the request has not committed.
    */
   public ErrorCode getOwnCode() {
-    return Reply.Failure.of(code, detail).getOwnFailure().code();
+    return ownCode;
+  }
+
+  /** Returns what distinguishes this failure from others with its {@link #getOwnCode}. */
+  public FailureReason getReason() {
+    return reason;
   }
 
   /** Returns the message without its leading code. */

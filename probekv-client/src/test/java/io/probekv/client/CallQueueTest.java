@@ -122,7 +122,7 @@ class CallQueueTest {
 
   @Test
   void callThatACoordinatorRefusedToStartLimitsTheWaitAtOnce() {
-    failCall(Reply.Failure.ofOverload(Reply.Failure.TOO_BUSY, 0, 20));
+    failCall(Reply.Failure.ofStartRefusal("", 0, 20));
 
     assertShortWaitsAtFullThroughput();
     assertThat(immediateRefusalCount).isPositive();

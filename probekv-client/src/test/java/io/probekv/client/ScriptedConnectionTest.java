@@ -56,9 +56,7 @@ class ScriptedConnectionTest {
   @Test
   void noReadFollowsAThrottledFirstRead() {
     runtime.runTasks();
-    connection
-        .getStartThrottle()
-        .recordFirstReply(Reply.Failure.ofOverload(Reply.Failure.TOO_BUSY, 0, 20), 0);
+    connection.getStartThrottle().recordFirstReply(Reply.Failure.ofStartRefusal("", 0, 20), 0);
 
     for (int i = 0; i < 100; i++) {
       AsyncTransaction transaction =

@@ -8,8 +8,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class StartThrottleTest {
-  private static final Reply.Failure TOO_BUSY =
-      Reply.Failure.ofOverload(Reply.Failure.TOO_BUSY, 7, 20);
+  private static final Reply.Failure TOO_BUSY = Reply.Failure.ofStartRefusal("", 7, 20);
 
   private record Counts(int sentCount, int acceptedCount) {}
 

@@ -51,8 +51,7 @@ public final class StartThrottle {
   /** Takes the reply to a transaction's first request. */
   public void recordFirstReply(Reply reply, long nowMicros) {
     if (reply instanceof Reply.Failure failure && failure.isStartRefusal()) {
-      lastRefusal =
-          new Reply.Failure(failure.code(), failure.message(), 0, null, failure.retryAfterMs());
+      lastRefusal = failure.withAge(0);
       refusedAtMicros = nowMicros;
     } else if (lastRefusal != null) {
       decayCounts(nowMicros);

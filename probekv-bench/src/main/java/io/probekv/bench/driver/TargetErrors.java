@@ -1,5 +1,7 @@
 package io.probekv.bench.driver;
 
+import static io.probekv.protocol.client.Reply.Failure.OTHER_COPY_MAY_COMMIT;
+
 import io.probekv.client.ProbeKvException;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
@@ -45,8 +47,8 @@ public final class TargetErrors {
   }
 
   /**
-   * Returns the code, message and retry delay of the RESP error {@code reply}. Without a code it is
-   * {@code ERR}.
+   * Returns the own code, message and retry delay of the RESP error {@code reply}, which is only
+   * text. Without a code it is {@code ERR}.
    */
   public static Reply.Failure parseRespError(String reply) {
     int codeLength = reply.indexOf(' ');
@@ -54,11 +56,14 @@ public final class TargetErrors {
     if (code == null) {
       return Reply.Failure.of(ErrorCode.ERR, reply);
     }
-    Matcher delay = RETRY_DELAY.matcher(reply);
-    Reply.Failure own = Reply.Failure.of(code, reply.substring(codeLength + 1)).getOwnFailure();
+    String message = reply.substring(codeLength + 1);
+    if (code == ErrorCode.OUTCOME_UNKNOWN && message.startsWith(OTHER_COPY_MAY_COMMIT)) {
+      return parseRespError(message.substring(OTHER_COPY_MAY_COMMIT.length()));
+    }
+    Matcher delay = RETRY_DELAY.matcher(message);
     int retryAfterMs =
-        own.code() == ErrorCode.OVERLOADED && delay.find() ? Integer.parseInt(delay.group(1)) : 0;
-    return new Reply.Failure(own.code(), own.message(), 0, null, retryAfterMs);
+        code == ErrorCode.OVERLOADED && delay.find() ? Integer.parseInt(delay.group(1)) : 0;
+    return new Reply.Failure(code, message, 0, null, retryAfterMs);
   }
 
   /**

@@ -57,8 +57,7 @@ public final class RespPool implements AutoCloseable {
   private static final long OVERLOAD_TIMEOUT_NANOS = 1_000_000_000;
 
   private static final Reply.Failure POOL_REFUSAL =
-      Reply.Failure.of(
-          ErrorCode.OVERLOADED, Reply.Failure.TOO_BUSY + ": no pooled connection is free");
+      Reply.Failure.ofStartRefusal("no pooled connection is free", 0, 0);
 
   private static final AttributeKey<RespConnection> CONNECTION =
       AttributeKey.valueOf(RespPool.class, "connection");

@@ -1,5 +1,6 @@
 package io.probekv.cli.backup;
 
+import io.probekv.protocol.FailureReason;
 import io.probekv.cli.common.OutageRetries;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.ProbeKvException;
@@ -128,7 +129,7 @@ public final class BackupCommand implements Callable<Integer> {
       } catch (CursorExpiredException | ProbeKvException e) {
         if (run.isResumed()
             && (!(e instanceof ProbeKvException failure)
-                || failure.getDetail().equals(FeedRequest.LEASE_ENDED))) {
+                || failure.getReason() == FailureReason.FEED_LEASE_ENDED)) {
           return false;
         }
         throw e;

@@ -23,11 +23,18 @@ public final class Conversions {
         error.getDetail(),
         error.getAge(),
         error.getCycle(),
-        (int) error.getRetryAfter().toMillis());
+        (int) error.getRetryAfter().toMillis(),
+        error.getReason().getId(),
+        error.getOwnCode() == error.getCode() ? null : error.getOwnCode());
   }
 
   public static ProbeKvException toException(Reply.Failure failure) {
     return new ProbeKvException(
-        failure.code(), failure.message(), failure.age(), failure.cycle(), failure.retryAfterMs());
+        failure.code(),
+        failure.getReason(),
+        failure.message(),
+        failure.age(),
+        failure.cycle(),
+        failure.retryAfterMs());
   }
 }

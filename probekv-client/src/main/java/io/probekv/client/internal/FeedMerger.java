@@ -6,6 +6,7 @@ import io.probekv.client.feed.FeedBatch;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.feed.FeedOptions;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ShardInfo;
@@ -215,6 +216,10 @@ final class FeedMerger {
     }
     return options.leaseId() == FeedRequest.NO_LEASE
         ? createFeedOffError()
-        : new ProbeKvException(ErrorCode.ERR, FeedRequest.LEASE_ENDED);
+        : Conversions.toException(
+            Reply.Failure.of(
+                ErrorCode.ERR,
+                FailureReason.FEED_LEASE_ENDED,
+                "the backup's lease on the change feed has ended"));
   }
 }

@@ -16,6 +16,7 @@ import io.probekv.core.txn.lifecycle.TransactionTable;
 import io.probekv.core.txn.stripe.Restriper;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.OperationDigest;
 import io.probekv.protocol.TransactionReport;
 import io.probekv.protocol.TxnId;
@@ -40,6 +41,7 @@ public final class Coordinator {
   public static final Reply.Failure NOT_STARTED =
       Reply.Failure.of(
           ErrorCode.UNAVAILABLE,
+          FailureReason.NOT_STARTED,
           "the server is starting, or is not yet a member of a cluster (see 'probekv init')");
 
   private final CoordinatorContext context;

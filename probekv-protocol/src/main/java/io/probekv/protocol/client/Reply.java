@@ -2,8 +2,12 @@ package io.probekv.protocol.client;
 
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.WriteBuffer;
+import io.probekv.protocol.legacy.FailureTexts;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import org.jspecify.annotations.Nullable;
 
@@ -29,16 +33,29 @@ public sealed interface Reply
    * @param age what a retry passes in {@link TxnOptions#age()}; 0 outside a transaction
    * @param cycle present exactly when the code is {@code DEADLOCK}
    * @param retryAfterMs the least delay before a retry, or 0
+   * @param reasonId see {@link #getReason}
+   * @param ownCode see {@link #getOwnFailure}
    */
   @Tag(1)
   record Failure(
-      ErrorCode code, String message, long age, @Nullable DeadlockCycle cycle, int retryAfterMs)
+      ErrorCode code,
+      String message,
+      long age,
+      @Nullable DeadlockCycle cycle,
+      int retryAfterMs,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) int reasonId,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) @Nullable ErrorCode ownCode)
       implements Reply {
-    /** The reason of an {@code OVERLOADED} that any transaction at that coordinator would get. */
-    public static final String TOO_BUSY = "the servers are too busy to start the transaction";
+    private static final String TOO_BUSY = "the servers are too busy to start the transaction";
 
-    private static final String OTHER_COPY_MAY_COMMIT =
+    /** Precedes the own code and message of {@link #toUnknownOutcome}, for RESP clients. */
+    public static final String OTHER_COPY_MAY_COMMIT =
         "another copy of the request may have committed or may yet commit; this one failed with ";
+
+    public Failure(
+        ErrorCode code, String message, long age, @Nullable DeadlockCycle cycle, int retryAfterMs) {
+      this(code, message, age, cycle, retryAfterMs, 0, null);
+    }
 
     public Failure(ErrorCode code, String message, long age, @Nullable DeadlockCycle cycle) {
       this(code, message, age, cycle, 0);
@@ -54,9 +71,42 @@ public sealed interface Reply
       return new Failure(code, message, 0, null);
     }
 
+    public static Failure of(ErrorCode code, FailureReason reason, String message) {
+      return of(code, message).withReason(reason);
+    }
+
+    /**
+     * Returns the {@code OVERLOADED} that any new transaction would get.
+     *
+     * @param detail is added to the message unless it is empty
+     * @param retryAfterMs 0 names no delay
+     */
+    public static Failure ofStartRefusal(String detail, long age, int retryAfterMs) {
+      String message = detail.isEmpty() ? TOO_BUSY : TOO_BUSY + ": " + detail;
+      Failure failure =
+          retryAfterMs == 0
+              ? new Failure(ErrorCode.OVERLOADED, message, age, null)
+              : ofOverload(message, age, retryAfterMs);
+      return failure.withReason(FailureReason.TOO_BUSY);
+    }
+
+    public FailureReason getReason() {
+      return reasonId == 0
+          ? FailureTexts.inferReason(code, message)
+          : FailureReason.fromId(reasonId);
+    }
+
+    public Failure withReason(FailureReason reason) {
+      return new Failure(code, message, age, cycle, retryAfterMs, reason.getId(), ownCode);
+    }
+
+    public Failure withAge(long newAge) {
+      return new Failure(code, message, newAge, cycle, retryAfterMs, reasonId, ownCode);
+    }
+
     /**
      * Returns the {@code OUTCOME_UNKNOWN} of an idempotent request of which one copy has failed
-     * with this. {@link #getOwnFailure} reverses it.
+     * with this.
      */
     public Failure toUnknownOutcome() {
       return code == ErrorCode.OUTCOME_UNKNOWN
@@ -66,20 +116,20 @@ public sealed interface Reply
               OTHER_COPY_MAY_COMMIT + code + " " + message,
               age,
               null,
-              retryAfterMs);
+              retryAfterMs,
+              getReason().getId(),
+              code);
     }
 
-    /** Returns the failure of this copy of the request alone. */
+    /** Returns this failure with the code of this copy of the request alone. */
     public Failure getOwnFailure() {
-      if (code != ErrorCode.OUTCOME_UNKNOWN || !message.startsWith(OTHER_COPY_MAY_COMMIT)) {
-        return this;
-      }
-      String[] parts = message.substring(OTHER_COPY_MAY_COMMIT.length()).split(" ", 2);
-      return new Failure(ErrorCode.valueOf(parts[0]), parts[1], age, null, retryAfterMs);
+      return ownCode == null
+          ? this
+          : new Failure(ownCode, message, age, null, retryAfterMs, reasonId, null);
     }
 
     public boolean isStartRefusal() {
-      return code == ErrorCode.OVERLOADED && message.startsWith(TOO_BUSY);
+      return code == ErrorCode.OVERLOADED && getReason() == FailureReason.TOO_BUSY;
     }
   }
 }

@@ -20,9 +20,6 @@ public sealed interface FeedRequest {
   /** How long a lease keeps commits, and how long it outlives the last read. */
   long LEASE_DURATION_MS = 3_600_000;
 
-  /** The message of a subscription's failure if a shard no longer has its lease. */
-  String LEASE_ENDED = "the backup's lease on the change feed has ended";
-
   long MIN_RETENTION_MS = 1000;
   long MAX_RETENTION_MS = 365 * 24 * 3_600_000L;
   int MAX_PAGE_BYTES = 1 << 20;

@@ -23,9 +23,6 @@ public sealed interface Handshake {
   /** Starts the refusal of another version, in every release. */
   String VERSION_ERROR_PREFIX = "protocol version ";
 
-  /** Starts the refusal of a client that expects another cluster, in every release. */
-  String CLUSTER_ERROR_PREFIX = "the server belongs to cluster ";
-
   Codec<Handshake> CODEC = Codec.of(Handshake.class);
 
   /**

@@ -131,7 +131,7 @@ class RetryPolicyTest {
   }
 
   private long countStartRetries(String label, int callCount) {
-    Reply.Failure refusal = Reply.Failure.ofOverload(Reply.Failure.TOO_BUSY, 0, 20);
+    Reply.Failure refusal = Reply.Failure.ofStartRefusal("", 0, 20);
     return IntStream.range(0, callCount)
         .filter(i -> startCall(label, 0).recordFailure(refusal, nowMicros, random) != NO_RETRY)
         .count();

@@ -1,5 +1,6 @@
 package io.probekv.resp.autocommit;
 
+import io.probekv.protocol.FailureReason;
 import io.probekv.core.txn.Coordinator;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
@@ -259,7 +260,7 @@ public final class AutocommitExecutor {
 
   /** The turn that starts the server can take seconds, so no command may wait for it. */
   private static void handleFailure(RetryLoop call, Reply.Failure failure) {
-    if (failure.equals(Coordinator.NOT_STARTED)) {
+    if (failure.getReason() == FailureReason.NOT_STARTED) {
       call.abort(failure);
     }
     call.handleFailure(failure);

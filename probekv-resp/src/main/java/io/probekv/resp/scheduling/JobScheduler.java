@@ -69,8 +69,7 @@ public final class JobScheduler {
   private static final int BACKLOG_RETRY_DELAY_MS = 20;
 
   private static final Reply.Failure BACKLOGGED =
-      Reply.Failure.ofOverload(
-          Reply.Failure.TOO_BUSY + ": this connection's replies are " + MAX_BACKLOG_MS + " ms late",
+      Reply.Failure.ofStartRefusal("this connection's replies are " + MAX_BACKLOG_MS + " ms late",
           0,
           BACKLOG_RETRY_DELAY_MS);
 

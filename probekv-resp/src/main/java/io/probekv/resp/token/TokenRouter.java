@@ -53,7 +53,7 @@ public final class TokenRouter {
   private static final TokenOutcome REFUSED =
       new TokenOutcome(
           "",
-          Reply.Failure.of(ErrorCode.OVERLOADED, Reply.Failure.TOO_BUSY),
+          Reply.Failure.ofStartRefusal("", 0, 0),
           TokenOutcome.NOT_COMMITTED);
 
   private record LoopAddress(int serverId, int loopIndex) {}

@@ -230,7 +230,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private void dispatchRequest(long requestId, Request request) {
     String denial = role.checkRequest(request);
     // The handshake could not check the cluster id if it arrived before the server had one.
-    String clusterError = context.checkClusterId(expectedClusterId);
+    Reply.Failure clusterError = context.checkClusterId(expectedClusterId);
     if (clusterError != null) {
       refuseConnection(clusterError);
     } else if (denial != null) {
@@ -301,14 +301,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void refuseInput(MalformedMessageException error) {
-    refuseConnection("malformed request: " + error.getMessage());
+    refuseConnection(Reply.Failure.of(ErrorCode.ERR, "malformed request: " + error.getMessage()));
   }
 
-  private void refuseConnection(String reason) {
+  private void refuseConnection(Reply.Failure refusal) {
     frames.clear();
-    writeReply(writer, Handshake.REFUSAL_REQUEST_ID, Reply.Failure.of(ErrorCode.ERR, reason));
+    writeReply(writer, Handshake.REFUSAL_REQUEST_ID, refusal);
     writer.flush();
-    ChannelErrors.closeWithWarning(channel, reason);
+    ChannelErrors.closeWithWarning(channel, refusal.message());
   }
 
   private void sendReply(long requestId, Reply reply) {

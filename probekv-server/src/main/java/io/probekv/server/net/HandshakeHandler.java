@@ -129,7 +129,7 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
 
   private void acceptClient(Handshake.Client client) {
     LoopContext target = loops.get(Math.floorMod(client.routingKey(), loops.size()));
-    String clusterError = target.checkClusterId(client.clusterId());
+    Reply.Failure clusterError = target.checkClusterId(client.clusterId());
     Grant grant = target.getAuthenticator().findGrant(channel);
     if (grant == null) {
       target.getAuthenticator().logRefusedCertificate(channel);
@@ -148,11 +148,15 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
   }
 
   private void refuseClient(String reason) {
+    refuseClient(Reply.Failure.of(ErrorCode.ERR, reason));
+  }
+
+  private void refuseClient(Reply.Failure refusal) {
     FrameWriter writer = new FrameWriter(channel);
     ClientConnection.writeReply(
-        writer, Handshake.REFUSAL_REQUEST_ID, Reply.Failure.of(ErrorCode.ERR, reason));
+        writer, Handshake.REFUSAL_REQUEST_ID, refusal);
     writer.flush();
-    ChannelErrors.closeWithWarning(channel, reason);
+    ChannelErrors.closeWithWarning(channel, refusal.message());
   }
 
   private void moveToLoop(LoopContext target, Runnable installHandler) {

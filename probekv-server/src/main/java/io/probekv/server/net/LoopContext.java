@@ -1,5 +1,7 @@
 package io.probekv.server.net;
 
+import io.probekv.protocol.FailureReason;
+import io.probekv.protocol.ErrorCode;
 import io.probekv.core.runtime.PauseMonitor;
 import io.probekv.core.txn.Coordinator;
 import io.probekv.protocol.client.Reply;
@@ -99,14 +101,14 @@ public final class LoopContext {
   }
 
   /** Returns why a client that expects {@code clusterId}, or any if 0, is refused; or null. */
-  @Nullable String checkClusterId(long clusterId) {
+  Reply.@Nullable Failure checkClusterId(long clusterId) {
     Member current = findMember();
     return current == null || clusterId == 0 || clusterId == current.clusterId()
         ? null
-        : Handshake.CLUSTER_ERROR_PREFIX
+        : Reply.Failure.of(ErrorCode.ERR, FailureReason.WRONG_CLUSTER, "the server belongs to cluster "
             + ClusterMap.formatClusterId(current.clusterId())
             + ", not "
-            + ClusterMap.formatClusterId(clusterId);
+            + ClusterMap.formatClusterId(clusterId));
   }
 
   void handleAdminRequest(Request request, Consumer<Reply> onReply) {

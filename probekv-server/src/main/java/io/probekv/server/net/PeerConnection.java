@@ -1,5 +1,6 @@
 package io.probekv.server.net;
 
+import io.probekv.protocol.FailureReason;
 import io.micrometer.core.instrument.Counter;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -228,7 +229,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     try {
       return input.readVarLong() == Handshake.REFUSAL_REQUEST_ID
               && Reply.CODEC.read(input) instanceof Reply.Failure failure
-              && failure.message().startsWith(Handshake.VERSION_ERROR_PREFIX)
+              && failure.getReason() == FailureReason.UNSUPPORTED_VERSION
           ? failure.message()
           : null;
     } catch (MalformedMessageException notAReply) {

@@ -226,10 +226,7 @@ public abstract class Session implements ReplySink {
       return table.createTransaction(this, options, sink);
     }
     context.metrics().recordFailure(refusal.code());
-    sink.sendReply(
-        requestId,
-        new Reply.Failure(
-            refusal.code(), refusal.message(), options.age(), null, refusal.retryAfterMs()));
+    sink.sendReply(requestId, refusal.withAge(options.age()));
     return null;
   }
 

@@ -1,7 +1,5 @@
 package io.probekv.core.txn.lifecycle;
 
-import static io.probekv.protocol.client.Reply.Failure.TOO_BUSY;
-
 import io.probekv.core.flow.FlowSettings;
 import io.probekv.core.flow.QueuePolicy;
 import io.probekv.core.flow.StartRateLimiter;
@@ -81,7 +79,7 @@ final class StartQueue {
                 && waitMs >= MAX_BACKLOG_MS
                 && !links.hasRecentFailover());
     return isRefused
-        ? Reply.Failure.ofOverload(TOO_BUSY, 0, (int) Math.max(settings.retryDelayMs(), waitMs))
+        ? Reply.Failure.ofStartRefusal("", 0, (int) Math.max(settings.retryDelayMs(), waitMs))
         : null;
   }
 
@@ -121,7 +119,8 @@ final class StartQueue {
       transaction.abortAsTimedOut();
     } else if (policy.refusesHead(
         transaction.getElapsedMs(), queue.size(), loop.getMonotonicMs())) {
-      transaction.abort(ErrorCode.OVERLOADED, TOO_BUSY);
+      transaction.abort(
+          Reply.Failure.ofStartRefusal("", transaction.getAge(), settings.retryDelayMs()));
     } else if (rateLimiter.tryAcquireToken()) {
       onStart.accept(transaction);
     } else {

@@ -1,0 +1,46 @@
+package io.probekv.protocol;
+
+/**
+ * Distinguishes failures with the same {@link ErrorCode} that a program handles differently. A
+ * reply carries its id, so that a release can add a reason that earlier clients do not know.
+ */
+public enum FailureReason {
+  /** The code says all, or this release does not know the reason. */
+  UNSPECIFIED(0),
+  /** {@code OVERLOADED}, which any new transaction at that coordinator would get. */
+  TOO_BUSY(1),
+  /** {@code UNAVAILABLE} from a server that is starting, or is not a member of a cluster. */
+  NOT_STARTED(2),
+  /** {@code UNAVAILABLE} from a server that is shutting down. */
+  SHUTTING_DOWN(3),
+  /** An idempotency record of the request may already have expired, so it may not commit. */
+  RECORD_MAY_HAVE_EXPIRED(4),
+  /** The server refused the connection, because the client expects another cluster. */
+  WRONG_CLUSTER(5),
+  /** The server refused the connection's protocol version. */
+  UNSUPPORTED_VERSION(6),
+  /** A shard no longer has the backup's lease on the change feed. */
+  FEED_LEASE_ENDED(7);
+
+  private static final FailureReason[] VALUES = values();
+
+  private final int id;
+
+  FailureReason(int id) {
+    this.id = id;
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  /** Returns {@link #UNSPECIFIED} for an unknown {@code id}. */
+  public static FailureReason fromId(int id) {
+    for (FailureReason reason : VALUES) {
+      if (reason.id == id) {
+        return reason;
+      }
+    }
+    return UNSPECIFIED;
+  }
+}

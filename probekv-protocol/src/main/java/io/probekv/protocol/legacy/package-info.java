@@ -1,0 +1,2 @@
+/** Reads what earlier releases send. */
+package io.probekv.protocol.legacy;
