@@ -14,8 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** A {@code TXN.BEGIN} that the coordinator's start queue has no room for. */
 class StartRefusalTest {
-  private static final Reply.Failure REFUSAL =
-      Reply.Failure.ofStartRefusal("", 0, 20);
+  private static final Reply.Failure REFUSAL = Reply.Failure.ofStartRefusal("", 0, 20);
 
   private final FakeLoop loop = new FakeLoop();
   private final FakeCoordinator coordinator = new FakeCoordinator(loop);

@@ -103,9 +103,13 @@ public final class CapacityBenchmark {
         IntStream.range(1, schedule.getStepCount())
             .mapToObj(i -> Step.of(StepResult.of(run, i, i + 1)))
             .toList();
-    ManagementFactory.getMemoryMXBean().gc();
-    long liveHeapBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
-    Reference.reachabilityFence(List.of(ledger, run));
+    long liveHeapBytes;
+    try {
+      ManagementFactory.getMemoryMXBean().gc();
+      liveHeapBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    } finally {
+      Reference.reachabilityFence(List.of(ledger, run));
+    }
     return new Report(
         steps,
         steps.stream().filter(Step::withinCapacity).mapToDouble(Step::offeredPerS).max().orElse(0),

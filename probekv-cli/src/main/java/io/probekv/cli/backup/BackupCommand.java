@@ -1,11 +1,10 @@
 package io.probekv.cli.backup;
 
-import io.probekv.protocol.FailureReason;
 import io.probekv.cli.common.OutageRetries;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.ProbeKvException;
 import io.probekv.client.feed.CursorExpiredException;
-import io.probekv.protocol.feed.FeedRequest;
+import io.probekv.protocol.FailureReason;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;

@@ -1,8 +1,7 @@
 package io.probekv.resp.autocommit;
 
-import io.probekv.protocol.FailureReason;
-import io.probekv.core.txn.Coordinator;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;

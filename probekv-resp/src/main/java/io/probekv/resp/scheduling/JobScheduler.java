@@ -69,7 +69,8 @@ public final class JobScheduler {
   private static final int BACKLOG_RETRY_DELAY_MS = 20;
 
   private static final Reply.Failure BACKLOGGED =
-      Reply.Failure.ofStartRefusal("this connection's replies are " + MAX_BACKLOG_MS + " ms late",
+      Reply.Failure.ofStartRefusal(
+          "this connection's replies are " + MAX_BACKLOG_MS + " ms late",
           0,
           BACKLOG_RETRY_DELAY_MS);
 

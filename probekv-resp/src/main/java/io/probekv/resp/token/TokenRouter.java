@@ -51,10 +51,7 @@ public final class TokenRouter {
   private static final int ROLLBACK_LIFETIME_TICKS = 240;
 
   private static final TokenOutcome REFUSED =
-      new TokenOutcome(
-          "",
-          Reply.Failure.ofStartRefusal("", 0, 0),
-          TokenOutcome.NOT_COMMITTED);
+      new TokenOutcome("", Reply.Failure.ofStartRefusal("", 0, 0), TokenOutcome.NOT_COMMITTED);
 
   private record LoopAddress(int serverId, int loopIndex) {}
 

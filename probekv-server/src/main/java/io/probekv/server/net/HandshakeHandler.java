@@ -153,8 +153,7 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
 
   private void refuseClient(Reply.Failure refusal) {
     FrameWriter writer = new FrameWriter(channel);
-    ClientConnection.writeReply(
-        writer, Handshake.REFUSAL_REQUEST_ID, refusal);
+    ClientConnection.writeReply(writer, Handshake.REFUSAL_REQUEST_ID, refusal);
     writer.flush();
     ChannelErrors.closeWithWarning(channel, refusal.message());
   }

@@ -1,14 +1,13 @@
 package io.probekv.server.net;
 
-import io.probekv.protocol.FailureReason;
-import io.probekv.protocol.ErrorCode;
 import io.probekv.core.runtime.PauseMonitor;
 import io.probekv.core.txn.Coordinator;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.wire.ClusterVersions;
-import io.probekv.protocol.wire.Handshake;
 import io.probekv.server.loop.ServerLoop;
 import io.probekv.server.security.Authenticator;
 import java.util.function.Consumer;
@@ -105,10 +104,13 @@ public final class LoopContext {
     Member current = findMember();
     return current == null || clusterId == 0 || clusterId == current.clusterId()
         ? null
-        : Reply.Failure.of(ErrorCode.ERR, FailureReason.WRONG_CLUSTER, "the server belongs to cluster "
-            + ClusterMap.formatClusterId(current.clusterId())
-            + ", not "
-            + ClusterMap.formatClusterId(clusterId));
+        : Reply.Failure.of(
+            ErrorCode.ERR,
+            FailureReason.WRONG_CLUSTER,
+            "the server belongs to cluster "
+                + ClusterMap.formatClusterId(current.clusterId())
+                + ", not "
+                + ClusterMap.formatClusterId(clusterId));
   }
 
   void handleAdminRequest(Request request, Consumer<Reply> onReply) {

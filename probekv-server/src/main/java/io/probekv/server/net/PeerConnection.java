@@ -1,6 +1,5 @@
 package io.probekv.server.net;
 
-import io.probekv.protocol.FailureReason;
 import io.micrometer.core.instrument.Counter;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -11,6 +10,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.probekv.core.flow.DropPolicy;
 import io.probekv.core.flow.MemoryCharge;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.LinkPing;
