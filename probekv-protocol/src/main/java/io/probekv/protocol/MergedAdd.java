@@ -8,13 +8,21 @@ import org.jspecify.annotations.Nullable;
  * #listRangeChecks range checks} do.
  *
  * @param floorSource the add whose floor is the strictest
- * @param minPartialSum the least sum of the first deltas
+ * @param min the least sum of the first deltas
  */
-record MergedAdd(Write.Add sum, Write.Add floorSource, long minPartialSum, long maxPartialSum) {
-  private static final String OVERFLOW = "the result would overflow int64";
+record MergedAdd(
+    Write.Add sum, Write.Add first, Write.Add floorSource, PartialSum min, PartialSum max) {
+
+  /** The sum of the deltas up to that of {@code lastAdd}. */
+  record PartialSum(long delta, Write.Add lastAdd) {}
 
   static MergedAdd of(Write.Add add) {
-    return new MergedAdd(add, add, Math.min(0, add.delta()), Math.max(0, add.delta()));
+    return new MergedAdd(
+        add,
+        add,
+        add,
+        new PartialSum(Math.min(0, add.delta()), add),
+        new PartialSum(Math.max(0, add.delta()), add));
   }
 
   /** Returns whether the sum of the deltas would still be an int64. */
@@ -26,7 +34,7 @@ record MergedAdd(Write.Add sum, Write.Add floorSource, long minPartialSum, long 
     // value + sum.delta >= sum.floor exactly when the final value >= sum.floor + add.delta.
     boolean isFloorOutOfRange = overflows(sum.floor(), add.delta());
     if (isFloorOutOfRange && add.delta() > 0) {
-      throw new RequestException(ErrorCode.CONDITION_FAILED, add.describeFailure(OVERFLOW));
+      throw new RequestException(ErrorCode.CONDITION_FAILED, add.describeOverflow());
     }
     long earlierFloor =
         sum.floor() == Write.NO_FLOOR || isFloorOutOfRange
@@ -35,54 +43,49 @@ record MergedAdd(Write.Add sum, Write.Add floorSource, long minPartialSum, long 
     long delta = sum.delta() + add.delta();
     return new MergedAdd(
         new Write.Add(add.key(), delta, Math.max(earlierFloor, add.floor())),
+        first,
         add.floor() > earlierFloor ? add : floorSource,
-        Math.min(minPartialSum, delta),
-        Math.max(maxPartialSum, delta));
+        delta < min.delta() ? new PartialSum(delta, add) : min,
+        delta > max.delta() ? new PartialSum(delta, add) : max);
   }
 
   /** Returns the condition that no partial sum overflows. Adds of one sign need none. */
   List<Condition> listRangeChecks() {
-    if (checksMinimum() && checksMaximum()) {
-      return List.of(new Condition.Addable(createTwoSidedCheck()));
-    }
-    return checksMinimum() || checksMaximum()
-        ? List.of(new Condition.Addable(createAdd(checksMinimum() ? minPartialSum : maxPartialSum)))
-        : List.of();
+    Write.Add check = createRangeCheck();
+    return check == null ? List.of() : List.of(new Condition.Addable(check));
   }
 
-  /** Returns {@code message} without a floor that the caller never sent, or null if it has none. */
+  /**
+   * Returns the failure {@code message} of the sum or the range check in terms of one of the
+   * caller's adds, or null if it is the failure of neither.
+   */
   @Nullable String restoreMessage(String message) {
-    if (sum.describeCrossedFloor().equals(message)) {
+    if (message.equals(sum.describeCrossedFloor())) {
       return floorSource.describeCrossedFloor();
     }
-    if (!checksMinimum() || !checksMaximum()) {
-      return null;
+    Write.Add check = createRangeCheck();
+    for (Write.Add sent : check == null ? List.of(sum) : List.of(sum, check)) {
+      if (message.equals(sent.describeNonInteger())) {
+        return first.describeNonInteger();
+      }
+      if (message.equals(sent.describeOverflow())) {
+        return (sent.delta() > 0 ? max : min).lastAdd().describeOverflow();
+      }
+      if (message.equals(sent.describeCrossedFloor())) {
+        return min.lastAdd().describeOverflow();
+      }
     }
-    Write.Add check = createTwoSidedCheck();
-    if (check.describeCrossedFloor().equals(message)) {
-      return createAdd(minPartialSum).describeFailure(OVERFLOW);
+    return null;
+  }
+
+  private Write.@Nullable Add createRangeCheck() {
+    boolean checksMinimum = min.delta() < Math.min(0, sum.delta());
+    if (max.delta() <= Math.max(0, sum.delta())) {
+      return checksMinimum ? new Write.Add(sum.key(), min.delta(), Write.NO_FLOOR) : null;
     }
-    String prefix = check.describeFailure("");
-    return message.startsWith(prefix)
-        ? createAdd(maxPartialSum).describeFailure(message.substring(prefix.length()))
-        : null;
-  }
-
-  private boolean checksMinimum() {
-    return minPartialSum < Math.min(0, sum.delta());
-  }
-
-  private boolean checksMaximum() {
-    return maxPartialSum > Math.max(0, sum.delta());
-  }
-
-  /** Its floor is crossed exactly if the least partial sum overflows. */
-  private Write.Add createTwoSidedCheck() {
-    return new Write.Add(sum.key(), maxPartialSum, Long.MIN_VALUE - minPartialSum + maxPartialSum);
-  }
-
-  private Write.Add createAdd(long partialSum) {
-    return new Write.Add(sum.key(), partialSum, Write.NO_FLOOR);
+    // This floor is crossed exactly if the least partial sum overflows.
+    long floor = checksMinimum ? Long.MIN_VALUE - min.delta() + max.delta() : Write.NO_FLOOR;
+    return new Write.Add(sum.key(), max.delta(), floor);
   }
 
   private static boolean overflows(long value, long delta) {

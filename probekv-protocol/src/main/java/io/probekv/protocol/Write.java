@@ -55,13 +55,21 @@ public sealed interface Write extends Operation {
     public @Nullable String findViolation(byte @Nullable [] value) {
       OptionalLong counter = Decimals.parseLong(value);
       if (counter.isEmpty()) {
-        return describeFailure("the value is not a decimal int64");
+        return describeNonInteger();
       }
       long sum = counter.getAsLong() + delta;
       if ((sum < counter.getAsLong()) != (delta < 0)) {
-        return describeFailure("the result would overflow int64");
+        return describeOverflow();
       }
       return sum < floor ? describeCrossedFloor() : null;
+    }
+
+    String describeNonInteger() {
+      return describeFailure("the value is not a decimal int64");
+    }
+
+    String describeOverflow() {
+      return describeFailure("the result would overflow int64");
     }
 
     public String describeCrossedFloor() {
@@ -69,7 +77,7 @@ public sealed interface Write extends Operation {
     }
 
     /** Returns the message of a {@code CONDITION_FAILED} that names this operation. */
-    public String describeFailure(String reason) {
+    private String describeFailure(String reason) {
       return (floor == NO_FLOOR
               ? "ADD " + key + " " + delta
               : "ADDMIN " + key + " " + delta + " " + floor)

@@ -123,7 +123,7 @@ public final class WriteBuffer {
     return all;
   }
 
-  /** Returns {@code message}, but with the caller's own add if it names a merged one's floor. */
+  /** Returns {@code message}, but with the caller's own add if it names a merged one. */
   public String restoreMessage(String message) {
     return Stream.concat(mergedAdds.values().stream(), replacedAdds.stream())
         .map(adds -> adds.restoreMessage(message))

@@ -3,11 +3,16 @@ package io.probekv.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WriteBufferTest {
@@ -28,6 +33,44 @@ class WriteBufferTest {
       failureCount += expected.equals("CONDITION_FAILED") ? 1 : 0;
     }
     assertThat(failureCount).isBetween(1_000, 19_000);
+  }
+
+  @Test
+  void failureOfMergedAddsNamesAnAddOfTheCaller() {
+    List<String> values =
+        List.of("text", "0", "" + (Long.MAX_VALUE - 12), "" + (Long.MIN_VALUE + 12));
+    Set<String> reasons = new HashSet<>();
+    for (int seed = 0; seed < 20_000; seed++) {
+      Random random = new Random(seed);
+      byte[] stored = values.get(random.nextInt(values.size())).getBytes(StandardCharsets.UTF_8);
+      WriteBuffer buffer = new WriteBuffer();
+      List<String> expectedMessages = new ArrayList<>();
+      BigInteger sum = BigInteger.valueOf(Decimals.parseLong(stored).orElse(0));
+      for (int count = 2 + random.nextInt(4); count > 0; count--) {
+        long floor = random.nextInt(4) == 0 ? random.nextInt(-5, 5) : Write.NO_FLOOR;
+        Write.Add add = new Write.Add(KEY, random.nextInt(-10, 10), floor);
+        buffer.append(add);
+        sum = sum.add(BigInteger.valueOf(add.delta()));
+        if (stored[0] == 't') {
+          expectedMessages.add(add.describeNonInteger());
+        } else if (sum.bitLength() >= Long.SIZE) {
+          expectedMessages.add(add.describeOverflow());
+        }
+        if (floor != Write.NO_FLOOR && sum.compareTo(BigInteger.valueOf(floor)) < 0) {
+          expectedMessages.add(add.describeCrossedFloor());
+        }
+      }
+      List<String> messages =
+          Stream.concat(
+                  buffer.getConditions().stream().map(check -> check.findViolation(stored)),
+                  Stream.of(((Write.Add) buffer.getWrites().get(0)).findViolation(stored)))
+              .filter(Objects::nonNull)
+              .map(buffer::restoreMessage)
+              .toList();
+      assertThat(messages).as("seed %d", seed).isSubsetOf(expectedMessages);
+      messages.forEach(message -> reasons.add(message.substring(message.indexOf(':'))));
+    }
+    assertThat(reasons).hasSize(3);
   }
 
   @Test

@@ -144,7 +144,8 @@ class MergedAddsTest {
     client.runCommand("SET k " + initialValue);
 
     assertThat(client.runCommand("TXN.EXEC id ADD k 1 ADD k -2 ADD k 1"))
-        .matches("-CONDITION_FAILED ADD k -?1 failed: the result would overflow int64.*");
+        .startsWith("-CONDITION_FAILED ADD k " + (initialValue < 0 ? -2 : 1) + " failed")
+        .contains("the result would overflow int64");
   }
 
   private static long drawNumber(Random random) {
