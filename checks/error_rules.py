@@ -19,7 +19,7 @@ GENERAL_CODES = (
     DISCONNECTED,
 )
 COMMAND_CODES: dict[str, tuple[str, ...]] = {
-    "TXN.BEGIN": ("DUPLICATE",),
+    "TXN.BEGIN": ("DUPLICATE", "CONDITION_FAILED"),
     "TXN.COMMIT": ("CONDITION_FAILED", "OUTCOME_UNKNOWN"),
     "TXN.EXEC": ("CONDITION_FAILED", "OUTCOME_UNKNOWN", "IDEMPOTENCY_MISMATCH"),
     **dict.fromkeys(["SET", "MSET", "DEL", "INCRBY", "ADD"], ("OUTCOME_UNKNOWN",)),
@@ -81,6 +81,10 @@ def is_unconfirmed(attempt: Attempt, step: Step) -> bool:
     return step.is_owner_unreachable and step.code == expected_code
 
 
+def is_stored_decline(attempt: Attempt, step: Step) -> bool:
+    return step.name == "TXN.DECLINE" and "IDEMPOTENCY" in attempt.steps[0].command
+
+
 def describe_error(attempt: Attempt, step: Step) -> str:
     return f"{attempt.label} at {step.sent_s} s: {step.name}: {step.error[:600]}"
 
@@ -93,7 +97,7 @@ def check_error(
     documented_codes = GENERAL_CODES + COMMAND_CODES.get(step.name, ())
     if "MIN" in step.command:
         documented_codes += ("CONDITION_FAILED",)
-    if is_unconfirmed(attempt, step):
+    if is_unconfirmed(attempt, step) or "PXAT" in step.command or is_stored_decline(attempt, step):
         documented_codes += ("OUTCOME_UNKNOWN",)
     # The token's owner repeats the code. A server that cannot reach the owner does not know it.
     unreachable_codes = ("UNAVAILABLE", *UNKNOWN_CODES)

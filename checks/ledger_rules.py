@@ -113,14 +113,18 @@ def check_outcomes(attempts: list[Attempt], applied_labels: set[str], report: Re
 def check_declines(attempts: list[Attempt], applied_labels: set[str], report: Report) -> None:
     """Compares each decline with the lowest balance that any real-time order allows."""
     applied = [attempt for attempt in attempts if attempt.label in applied_labels]
+    attempts_by_record = group_attempts(attempts, "record")
     for decline in attempts:
         if decline.code != "CONDITION_FAILED":
             continue
+        # TXN.BEGIN repeats the decline that an earlier attempt has stored.
+        resends = attempts_by_record[decline.parameters["record"]]
+        started_s = min(a.started_s for a in (resends if decline.steps[0].error else [decline]))
         account, amount = decline.parameters["source"], decline.parameters["amount"]
         preceding = [
             attempt
             for attempt in applied
-            if (attempt.is_acknowledged and attempt.ended_s < decline.started_s)
+            if (attempt.is_acknowledged and attempt.ended_s < started_s)
             or (
                 attempt.parameters["source"] == account
                 and attempt.steps[-1].sent_s < decline.ended_s
@@ -128,4 +132,6 @@ def check_declines(attempts: list[Attempt], applied_labels: set[str], report: Re
         ]
         lowest_balance = sum_payments(preceding)[account]
         description = f"{decline.label}: amount {amount}, balance at least {lowest_balance}"
-        report.add_case(Rule.DECLINE, lowest_balance - amount < FLOOR, description)
+        is_applied = any(attempt.label in applied_labels for attempt in resends)
+        is_justified = lowest_balance - amount < FLOOR and not is_applied
+        report.add_case(Rule.DECLINE, is_justified, description)

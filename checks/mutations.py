@@ -78,6 +78,8 @@ MUTATIONS: dict[Rule, Mutation] = {
     Rule.STRIPED: create_code_mutation("counter_write", "CONDITION_FAILED", ""),
     Rule.MIRRORED: create_read_mutation("counter_read", "MGET", ["1", "2"]),
     Rule.RESEND: create_code_mutation("resend", "", "UNAVAILABLE"),
+    Rule.LATE_COPY: create_code_mutation("late_copy", "OUTCOME_UNKNOWN", ""),
+    Rule.FINAL_DECLINE: create_code_mutation("decline_repeat", "CONDITION_FAILED", ""),
     Rule.MISMATCH: create_code_mutation("mismatch", "IDEMPOTENCY_MISMATCH", ""),
     Rule.BREAK_TIME: delay_ring_break,
     Rule.ONE_VICTIM: create_code_mutation("ring", "", "DEADLOCK"),

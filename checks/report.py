@@ -22,6 +22,8 @@ class Rule(Enum):
     STRIPED = "a hot counter's outcomes and values are those of a plain key"
     MIRRORED = "every snapshot and backup finds a hot counter equal to its plain mirror"
     RESEND = "a commit that is sent to several servers applies once at most, as every reply says"
+    LATE_COPY = "no copy applies after its PXAT time, and none applies again after its PX"
+    FINAL_DECLINE = "a repeat of a declined TXN.COMMIT or of a TXN.DECLINE gets no token"
     MISMATCH = "other operations under a used idempotency key get IDEMPOTENCY_MISMATCH"
     BREAK_TIME = "a ring among reachable servers breaks within 2 s"
     ONE_VICTIM = "a ring has one victim, or at most one if a member fails otherwise"

@@ -11,6 +11,9 @@ from .recorder import FINAL_READ_TIMEOUT_S, REPLY_TIMEOUT_S, Recorder
 from .report import Report, Rule
 
 FINAL_READ_REQUEST_COUNT = 50
+LIFETIME_MS = 300
+# Without a fault, a record with that lifetime as its PXAT is gone by then.
+LATE_COPY_DELAY_S = 1.1
 
 
 class ResendWorkload:
@@ -22,7 +25,8 @@ class ResendWorkload:
         while self._recorder.is_running():
             request_id = self._recorder.allocate_id()
             self._request_ids.append(request_id)
-            await random.choice([self._resend_commit, self._resend_exec])(request_id)
+            senders = [self._resend_commit, self._resend_exec, self._repeat_decline]
+            await random.choice(senders)(request_id)
             await asyncio.sleep(0.05)
 
     async def run_expiring_requests(self) -> None:
@@ -39,6 +43,25 @@ class ResendWorkload:
                 commands = [[*execute, "EX", "600", "TIMEOUT", ms, *adds] for ms in ("50", "5000")]
                 await self._send_behind_lock(request_id, commands)
             await asyncio.sleep(0.05)
+
+    async def run_late_requests(self) -> None:
+        """Sends a copy after the lifetime of its record, as a slow network would."""
+        while self._recorder.is_running():
+            async with self._recorder.open_session("time") as session:
+                step = await session.send_commands(["TIME"])
+            if step.error:
+                await asyncio.sleep(0.05)
+                continue
+            request_id = self._recorder.allocate_id()
+            self._request_ids.append(request_id)
+            expiry_ms = int(step.reply[0]) * 1000 + int(step.reply[1]) // 1000 + LIFETIME_MS
+            lifetime = random.choice([["PXAT", str(expiry_ms)]] * 2 + [["PX", str(LIFETIME_MS)]])
+            is_interactive = random.random() < 0.4
+            has_timely_copy = "PX" in lifetime or random.random() < 0.7
+            if has_timely_copy:
+                await self._send_request(request_id, "timely_copy", lifetime, is_interactive)
+            await asyncio.sleep(LATE_COPY_DELAY_S)
+            await self._send_request(request_id, "late_copy", lifetime, is_interactive)
 
     async def read_final_state(self) -> None:
         """Also locks the gate keys, so that a lock that a TXN.EXEC has leaked fails the check."""
@@ -94,6 +117,30 @@ class ResendWorkload:
             async with self._recorder.open_session("mismatch") as session:
                 await session.send_commands([*execute[:-1], "2"])
 
+    async def _send_request(
+        self, request_id: int, kind: str, lifetime: list[str], is_interactive: bool
+    ) -> None:
+        record_key = f"{self._recorder.prefix}resend:{request_id}"
+        adds = self._list_adds(request_id)
+        key = self._list_keys(request_id)[0]
+        async with self._recorder.open_session(kind, repeated_key=key) as session:
+            if is_interactive:
+                await session.begin_transaction("IDEMPOTENCY", record_key, *lifetime)
+                await session.send_with_token("TXN.COMMIT", *adds)
+            else:
+                await session.send_commands(["TXN.EXEC", record_key, *lifetime, *adds])
+
+    async def _repeat_decline(self, request_id: int) -> None:
+        """The repeat has no reason to be declined, other than the first copy's record."""
+        record_key = f"{self._recorder.prefix}resend:{request_id}"
+        commit = ["TXN.COMMIT", "IFEXISTS", self._get_gate_key(request_id)]
+        end = random.choice([["TXN.DECLINE"], [*commit, *self._list_adds(request_id)]])
+        key = self._list_keys(request_id)[0]
+        async with self._recorder.open_session("decline", repeated_key=key) as session:
+            await session.begin_transaction("IDEMPOTENCY", record_key)
+            await session.send_with_token(*end)
+        await self._send_request(request_id, "decline_repeat", [], is_interactive=True)
+
     async def _send_behind_lock(self, request_id: int, commands: list[list[str]]) -> None:
         async with self._recorder.open_session("resend_holder") as session:
             await session.begin_transaction("GETFORUPDATE", self._list_keys(request_id)[0])
@@ -138,3 +185,23 @@ def check_resends(history: list[Attempt], report: Report) -> None:
         replies = [(step.name, step.sent_s, step.error[:80] or "OK") for step in steps]
         description = f"{key} ends as {values} after {replies}"
         report.add_case(Rule.RESEND, is_truthful and values[0] == values[1], description)
+    for key, copies in group_attempts(history, "repeated_key").items():
+        check_repeats(copies, [final_values.get(key[:-1] + i, "unread") for i in "01"], report)
+
+
+def check_repeats(copies: list[Attempt], values: list[str | None], report: Report) -> None:
+    """Checks a late copy or the repeat of a decline, which ends `copies`, against `values`."""
+    first, last = copies[0], copies[-1]
+    description = f"{values} after {[(copy.label, copy.steps) for copy in copies]}"
+    if last.kind == "late_copy":
+        has_committed = any(copy.code in ("", "DUPLICATE") for copy in copies)
+        may_commit = "PX" in last.steps[0].command or (
+            first.kind == "timely_copy" and first.may_have_committed
+        )
+        allowed_values: set[str | None] = {"1"} if may_commit else set()
+        allowed_values |= set() if has_committed else {None}
+        is_once = values[0] == values[1] and values[0] in allowed_values
+        report.add_case(Rule.LATE_COPY, is_once, description)
+    elif first.code in ("", "CONDITION_FAILED"):
+        is_final = values == [None, None] and last.steps[0].code not in ("", "DUPLICATE")
+        report.add_case(Rule.FINAL_DECLINE, is_final, description)

@@ -45,6 +45,7 @@ async def record_history(
             tasks.create_task(ledger.run_snapshots())
             tasks.create_task(resends.run_requests())
             tasks.create_task(resends.run_expiring_requests())
+            tasks.create_task(resends.run_late_requests())
             tasks.create_task(run_rings(recorder))
             tasks.create_task(run_ordered_locking(recorder))
             tasks.create_task(run_expiry(recorder))

@@ -21,6 +21,11 @@ def get_outcome(reply: object) -> str:
     return reply.code if isinstance(reply, RespError) else "OK"
 
 
+def create_expiry(lifetime_seconds: float) -> tuple[str, int]:
+    """Returns the option with which an idempotency record expires lifetime_seconds from now."""
+    return "PXAT", int((time.time() + lifetime_seconds) * 1000)
+
+
 def encode_command(command: Command) -> bytes:
     parts = [part if isinstance(part, bytes) else str(part).encode() for part in command]
     return b"*%d\r\n" % len(parts) + b"".join(b"$%d\r\n%s\r\n" % (len(part), part) for part in parts)

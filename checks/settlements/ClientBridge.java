@@ -96,7 +96,9 @@ public final class ClientBridge {
         transaction -> {
           long total = words.stream().mapToLong(transaction::getLongForUpdate).sum();
           LockSupport.parkNanos(holdMs * 1_000_000);
-          if (total < minTotal) {
+          if (total < minTotal && total % 2 == 0) {
+            transaction.decline(Long.toString(total));
+          } else if (total < minTotal) {
             throw new DeclinedException(Long.toString(total));
           }
           words.forEach(counter -> transaction.putLong(counter, 0));

@@ -19,6 +19,11 @@ RETRYABLE_CODES = (
     "UNAVAILABLE",
     "OVERLOADED",
 )
+EXPECTED_REPEAT_CLAIMS = {
+    "same_digest": "COMMITTED",
+    "declined_digest": "DECLINED",
+    "other_digest": "IDEMPOTENCY_MISMATCH",
+}
 # A slower lock-free read shows a fault, during which time limits do not apply.
 MAX_READ_DURATION_S = 0.5
 
@@ -32,7 +37,7 @@ class SettlementRule(Enum):
     DECLINE = "a replayed state within the request's duration justifies its decline"
     SNAPSHOT = "a read of all accounts equals a replayed state within its duration"
     OUTCOME = "TXN.OUTCOME and getOutcome show every acknowledged outcome, and no other"
-    DIGEST = "a used key confirms the same digest, and refuses another"
+    DIGEST = "a used key repeats its commit or decline for the same digest, and refuses another"
     ROLLBACK = "a rollback cancels a commit that waits before it on the same connection"
     BACKLOG = "a commit behind 3,000 credits that wait for its lock ends within 2 s"
     RESTORE = "a restore to a timestamp equals the replay up to it"
@@ -63,9 +68,11 @@ def get_claim(attempt: Attempt) -> str:
     """Returns COMMITTED, DECLINED, NO_RECORD, UNKNOWN, ABORTED, or an undocumented code."""
     step = attempt.failed_step or attempt.steps[-1]
     if not step.error:
-        is_declined = step.name == "TXN.DECLINE" or str(step.reply).startswith("DECLINED")
-        return "NO_RECORD" if is_declined else "COMMITTED"
-    if step.code in UNKNOWN_CODES:
+        if step.name == "TXN.DECLINE":
+            return "DECLINED"
+        return "NO_RECORD" if str(step.reply).startswith("DECLINED") else "COMMITTED"
+    # A restarted server cannot tell whether its token's decline was stored.
+    if step.code in UNKNOWN_CODES or (step.name, step.code) == ("TXN.DECLINE", "UNAVAILABLE"):
         return "UNKNOWN"
     if step.code in RETRYABLE_CODES or (attempt.kind == "rollback" and step.code == "ERR"):
         return "ABORTED"
@@ -108,7 +115,7 @@ def replay_feed(feed: list[FeedLine], requests: dict[str, Request], report: Repo
             if write["key"] not in records
         ]
         parameters = request.attempts[0].parameters
-        is_declined = not writes and "floor" in parameters
+        is_declined = not writes and ("floor" in parameters or "counters" in parameters)
         request.outcome = "DECLINED" if is_declined else "COMMITTED"
         expected = [] if is_declined else list_expected_writes(parameters, values)
         description = f"expected {expected}, got {line}"
@@ -174,13 +181,13 @@ def check_request(key: str, request: Request, index: StateIndex, report: Report)
         states = index.list_states([payer], request.started_s, attempt.ended_s)
         is_justified = any(balance + delta < attempt.parameters["floor"] for (balance,) in states)
         report.add_case(SettlementRule.DECLINE, is_justified, f"{description}: {states}")
-    elif get_claim(attempt) == "NO_RECORD":
-        if attempt.steps[0].name == "SETTLE":
-            total = int(attempt.steps[0].reply.split()[1])
-        else:
-            total = sum(int(v or 0) for step in attempt.steps for _, v in step.list_reads())
-        keys = attempt.parameters["counters"]
-        states = index.list_states(keys, attempt.started_s, attempt.ended_s)
+    elif get_claim(attempt) in ("DECLINED", "NO_RECORD"):
+        # A settlement's reason is the total that it has read, possibly in an earlier attempt.
+        step = attempt.failed_step or attempt.steps[-1]
+        reason = step.command[-1] if step.name == "TXN.DECLINE" else step.error or step.reply
+        total = int(reason.split()[-1])
+        started_s = request.started_s if step.error else attempt.started_s
+        states = index.list_states(attempt.parameters["counters"], started_s, attempt.ended_s)
         is_justified = total < MIN_SETTLED_TOTAL and total in map(sum, states)
         report.add_case(SettlementRule.DECLINE, is_justified, f"{description}: {total}, {states}")
 
@@ -197,7 +204,7 @@ def check_outcome(query: Attempt, requests: dict[str, Request], report: Report) 
 
 def check_digest(repeat: Attempt, report: Report) -> None:
     """A repeat that committed again would also violate FEED_ONCE."""
-    expected = "COMMITTED" if repeat.kind == "same_digest" else "IDEMPOTENCY_MISMATCH"
+    expected = EXPECTED_REPEAT_CLAIMS[repeat.kind]
     if (claim := get_claim(repeat)) not in ("ABORTED", "UNKNOWN"):
         report.add_case(SettlementRule.DIGEST, claim == expected, str(repeat))
 
@@ -250,7 +257,7 @@ def check_settlements(history: list[Attempt], feed: list[FeedLine]) -> Report:
     for attempt in history:
         if attempt.kind == "outcome":
             check_outcome(attempt, requests, report)
-        elif attempt.kind in ("same_digest", "other_digest"):
+        elif attempt.kind in EXPECTED_REPEAT_CLAIMS:
             check_digest(attempt, report)
         elif attempt.kind == "rollback_holder" and not attempt.steps[0].error:
             check_rollback(attempt, requests[attempt.parameters["blocked"]], report)

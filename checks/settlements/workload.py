@@ -116,16 +116,19 @@ class SettlementWorkload:
             total = sum(int(read.reply[0] or 0) for read in reads)
             writes = [word for key in counters for word in ("SET", key, "0")]
             if total < MIN_SETTLED_TOTAL:
-                await session.send_with_token("TXN.DECLINE")
+                await session.send_with_token("TXN.DECLINE", str(total))
             else:
                 await session.send_with_token("TXN.COMMIT", *writes, "ADD", payee, str(total))
 
         parameters = {"counters": counters, "payee": payee}
         session = await self._retry_request("settlement", settle_counters, request, **parameters)
         last_step = session.attempt.steps[-1]
-        if last_step.name == "TXN.DECLINE" or last_step.reply != "OK":
+        code = session.attempt.code
+        is_declined = code == "CONDITION_FAILED" or (not code and last_step.name == "TXN.DECLINE")
+        if not is_declined and last_step.reply != "OK":
             return
-        for kind, digest in (("same_digest", payee), ("other_digest", "other")):
+        same_kind = "declined_digest" if is_declined else "same_digest"
+        for kind, digest in ((same_kind, payee), ("other_digest", "other")):
             async with self._recorder.open_session(kind, self._select_server()) as repeat:
                 await settle_counters(repeat, digest)
 

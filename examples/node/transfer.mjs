@@ -59,7 +59,7 @@ async function attemptTransfer(paymentKey, amount) {
   const [token, source, target] = await beginTransaction(...options, "GETFORUPDATE", SOURCE, TARGET);
   try {
     if (Number(source) < amount) {
-      // Unlike TXN.ROLLBACK, this fails unless the reads were valid.
+      // Unlike TXN.ROLLBACK, this fails unless the reads were valid, and it is final.
       await client.call("TXN.DECLINE", token);
       return "DECLINED";
     }
@@ -83,6 +83,10 @@ async function transferAfterReading(paymentKey, amount) {
     const code = await attemptTransfer(paymentKey, amount).catch(getCode);
     if (["OK", "DECLINED", "DUPLICATE"].includes(code)) {
       return code === "DUPLICATE" ? "OK" : code;
+    }
+    if (code === "CONDITION_FAILED") {
+      // An earlier attempt has stored the decline.
+      return "DECLINED";
     }
     isUnknown ||= code === "OUTCOME_UNKNOWN";
     const mayRetry = code === "OUTCOME_UNKNOWN" || RETRYABLE_CODES.includes(code);

@@ -37,7 +37,7 @@ def attempt_transfer(client: redis.Redis, payment_key: str, amount: int) -> str:
     )
     try:
         if int(source) < amount:
-            # Unlike TXN.ROLLBACK, this fails unless the reads were valid.
+            # Unlike TXN.ROLLBACK, this fails unless the reads were valid, and it is final.
             client.execute_command("TXN.DECLINE", token)
             return "DECLINED"
         writes = ["SET", SOURCE, int(source) - amount, "SET", TARGET, int(target) + amount]
@@ -59,6 +59,9 @@ def transfer_after_reading(client: redis.Redis, payment_key: str, amount: int) -
             code = get_code(error)
         if code == "DUPLICATE":
             return "OK"
+        if code == "CONDITION_FAILED":
+            # An earlier attempt has stored the decline.
+            return "DECLINED"
         is_unknown |= code == "OUTCOME_UNKNOWN"
         if code not in (*RETRYABLE_CODES, "OUTCOME_UNKNOWN"):
             break

@@ -1,5 +1,7 @@
 # Requests that outlived their idempotency record
 
+An [absolute expiry](record-expiry.md) later replaced most of the dating described here.
+
 Model testers moved money twice with one `TXN.EXEC`, `execute` or `runIdempotent`. The record's TTL was 2 to 5 s, and the fault a cut or
 pause of 6 to 9 s. At a floor, the call reported `CONDITION_FAILED` for a payment that had committed.
 

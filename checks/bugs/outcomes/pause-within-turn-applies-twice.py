@@ -2,14 +2,14 @@
 
 """A resent TXN.EXEC must not apply again when its shard's leader is paused between reading the resend and preparing it.
 
-A client sends 200 payments with a record TTL of 5 s, and resends them at once after their replies. Within 2 ms of the resend,
+A client sends 200 payments whose records expire after 5 s, and resends them at once after their replies. Within 2 ms of the resend,
 the leader is paused for 6 s. This is tried up to 5 times. --replicated uses three servers, of which one is down.
 --control pauses the leader just before the resend.
 """
 import collections, os, signal, sys, time
 
 from checks.harness.local_cluster import LocalCluster
-from checks.harness.resp import Connection, encode_command, get_outcome
+from checks.harness.resp import Connection, create_expiry, encode_command, get_outcome
 from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
 
 IS_REPLICATED = "--replicated" in sys.argv
@@ -27,7 +27,7 @@ def check_promise():
             connection = Connection(cluster.ports[leader_index])
             connection.call_until_success("SET", "key", 1)
             balance_keys = [f"balance:{trial_index}:{index}" for index in range(PAYMENT_COUNT)]
-            request = b"".join(encode_command(["TXN.EXEC", f"payment:{key}", "EX", 5, "ADD", key, 1]) for key in balance_keys)
+            request = b"".join(encode_command(["TXN.EXEC", f"payment:{key}", *create_expiry(5), "ADD", key, 1]) for key in balance_keys)
             start = time.monotonic()
             connection.socket.sendall(request)
             assert {connection.read_reply() for _ in balance_keys} == {"OK"}, "a first copy failed"

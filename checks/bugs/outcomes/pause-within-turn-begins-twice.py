@@ -2,13 +2,13 @@
 
 """A repeated TXN.BEGIN IDEMPOTENCY must not get a token when its server is paused while it handles the command.
 
-A lone server commits 200 payments with a record TTL of 5 s. The client repeats them at once, and commits each one that gets a token.
+A lone server commits 200 payments whose records expire after 5 s. The client repeats them at once, and commits each one that gets a token.
 Within 2 ms of the repeats, the server is paused for 6 s. This is tried up to 5 times. --control pauses it just before the repeats.
 """
 import collections, os, signal, time
 
 from checks.harness.local_cluster import LocalCluster
-from checks.harness.resp import Connection, RespError, encode_command, get_outcome
+from checks.harness.resp import Connection, RespError, create_expiry, encode_command, get_outcome
 from checks.harness.script import IS_CONTROL, run_script
 
 PAYMENT_COUNT = 200
@@ -29,7 +29,7 @@ def check_promise():
             time.sleep(1.5)
             connection.call_until_success("SET", "key", 1)
             balance_keys = [f"balance:{trial_index}:{index}" for index in range(PAYMENT_COUNT)]
-            request = b"".join(encode_command(["TXN.BEGIN", "IDEMPOTENCY", f"payment:{key}", "EX", 5]) for key in balance_keys)
+            request = b"".join(encode_command(["TXN.BEGIN", "IDEMPOTENCY", f"payment:{key}", *create_expiry(5)]) for key in balance_keys)
             start = time.monotonic()
             connection.socket.sendall(request)
             assert set(commit_payments(connection, balance_keys)) == {"OK"}, "a first copy failed"

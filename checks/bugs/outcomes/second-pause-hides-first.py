@@ -2,17 +2,17 @@
 
 """A TXN.EXEC that waited in a paused server's socket must not apply after its resend's record has expired.
 
-The server is paused for 12 s, and the record TTL is 10 s. After the pause the command waits 2.5 s behind an earlier
+The server is paused for 12 s, and the record expires after 10 s. After the pause the command waits 2.5 s behind an earlier
 payment of the same customer, and the server is paused again for 0.5 s. --control omits that second pause.
 """
 import signal, time
 
 from checks.harness.local_cluster import LocalCluster
-from checks.harness.resp import Connection
+from checks.harness.resp import Connection, create_expiry
 from checks.harness.script import IS_CONTROL, run_script
 
 EARLIER_PAYMENT = ["TXN.EXEC", "earlier", "EX", 86400, "ADDMIN", "customer", -1, 0, "ADD", "merchant", 1]
-PAYMENT = ["TXN.EXEC", "payment", "EX", 10, "ADDMIN", "customer", -100, 0, "ADD", "merchant", 100]
+OPERATIONS = ["ADDMIN", "customer", -100, 0, "ADD", "merchant", 100]
 
 
 def check_promise():
@@ -21,9 +21,10 @@ def check_promise():
         paused.call_until_success("SET", "customer", 1000)
         cluster.send_signal(0, signal.SIGSTOP)
         time.sleep(2)
-        paused.send_commands(EARLIER_PAYMENT, PAYMENT)
+        payment = ["TXN.EXEC", "payment", *create_expiry(10), *OPERATIONS]
+        paused.send_commands(EARLIER_PAYMENT, payment)
         start = time.monotonic()
-        other.call_until_success(*PAYMENT)
+        other.call_until_success(*payment)
         resend_seconds = time.monotonic() - start
         assert resend_seconds < 2, f"the resend took {resend_seconds:.1f} s"
         time.sleep(12 - resend_seconds)

@@ -2,12 +2,12 @@
 
 """A TXN.EXEC that back pressure keeps in a server's socket does not apply after its resend's record has expired.
 
-The first copy follows a pipeline whose replies the client does not read for 6 s. The record TTL is 5 s, or with --control one day.
+The first copy follows a pipeline whose replies the client does not read for 6 s. The record expires after 5 s, or with --control one day.
 """
 import threading, time
 
 from checks.harness.local_cluster import LocalCluster
-from checks.harness.resp import Connection, get_outcome
+from checks.harness.resp import Connection, create_expiry, get_outcome
 from checks.harness.script import IS_CONTROL, run_script
 
 READ_COUNT, ECHO_COUNT = 16, 9
@@ -17,7 +17,7 @@ def check_promise():
     with LocalCluster("--servers", 1, heap_mb=1024) as cluster:
         blocked, other = Connection(cluster.ports[0]), Connection(cluster.ports[0])
         other.call_until_success("SET", "large", "x" * 1_000_000)
-        payment = ["TXN.EXEC", "payment", "EX", 86400 if IS_CONTROL else 5, "ADD", "merchant", 10]
+        payment = ["TXN.EXEC", "payment", *create_expiry(86400 if IS_CONTROL else 5), "ADD", "merchant", 10]
         blocked.send_commands(*[["GET", "large"]] * READ_COUNT)
         time.sleep(0.5)
         sender = threading.Thread(target=blocked.send_commands, args=[*[["ECHO", "x" * 1_000_000]] * ECHO_COUNT, payment])

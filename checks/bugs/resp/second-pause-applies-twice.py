@@ -2,19 +2,19 @@
 
 """A TXN.EXEC that waited in a paused server's socket applies twice if that server pauses again for 0.6 s.
 
-A client pipelines 250 payouts from one account to a paused server. The last has EX 16, and the client resends it at once through
+A client pipelines 250 payouts from one account to a paused server. The last one's record expires after 16 s, and the client resends it at once through
 another server. The first server resumes after that record has expired, and pauses again while it works through the pipeline.
 --control: no second pause.
 """
 import signal, time
 
 from checks.harness.local_cluster import LocalCluster
-from checks.harness.resp import Connection
+from checks.harness.resp import Connection, create_expiry
 from checks.harness.script import IS_CONTROL, run_script
 
 EARLIER_PAYOUT_COUNT = 250
 RECORD_TTL_SECONDS = 16
-PAYOUT = ("TXN.EXEC", "payout", "EX", RECORD_TTL_SECONDS, "ADDMIN", "merchant", -1, 0, "ADD", "bank", 1)
+OPERATIONS = ("ADDMIN", "merchant", -1, 0, "ADD", "bank", 1)
 
 
 def check_payout():
@@ -22,12 +22,14 @@ def check_payout():
         first, second = Connection(cluster.ports[0]), Connection(cluster.ports[1])
         first.call("SET", "merchant", 1_000_000)
         pipeline = [("TXN.EXEC", f"payout:{index}", "ADDMIN", "merchant", -1, 0, "ADD", f"bank:{index}", 1)
-                    for index in range(EARLIER_PAYOUT_COUNT)] + [PAYOUT]
+                    for index in range(EARLIER_PAYOUT_COUNT)]
         cluster.send_signal(0, signal.SIGSTOP)
         time.sleep(3)
+        payout = ("TXN.EXEC", "payout", *create_expiry(RECORD_TTL_SECONDS), *OPERATIONS)
+        pipeline.append(payout)
         start = time.monotonic()
         first.send_commands(*pipeline)
-        resend_reply = second.call(*PAYOUT)
+        resend_reply = second.call(*payout)
         resend_seconds = time.monotonic() - start
         if resend_reply != "OK" or resend_seconds > 3:
             raise RuntimeError(f"the resend got {resend_reply} after {resend_seconds:.1f} s")

@@ -73,6 +73,10 @@ public final class JedisExample {
         if (code.equals("DUPLICATE")) {
           return "OK";
         }
+        if (code.equals("CONDITION_FAILED")) {
+          // An earlier attempt has stored the decline.
+          return "DECLINED";
+        }
         isUnknown |= code.equals(UNKNOWN);
         boolean mayRetry = code.equals(UNKNOWN) || RETRYABLE_CODES.contains(code);
         if (!mayRetry || attemptIndex + 1 == MAX_ATTEMPT_COUNT) {
@@ -94,7 +98,7 @@ public final class JedisExample {
       long source = Long.parseLong(reply.get(1));
       long target = Long.parseLong(reply.get(2));
       if (source < amount) {
-        // Unlike TXN.ROLLBACK, this fails unless the reads were valid.
+        // Unlike TXN.ROLLBACK, this fails unless the reads were valid, and it is final.
         runCommand("TXN.DECLINE", token);
         return "DECLINED";
       }

@@ -61,7 +61,8 @@ public final class WalletExample {
   private static long payMerchant(Transaction txn, long amount) {
     long balance = txn.getLongForUpdate(CUSTOMER + ":balance");
     if (balance < amount) {
-      throw new IllegalStateException("balance " + balance + " is below " + amount);
+      // This throws CONDITION_FAILED, and so does every repeat of the payment.
+      txn.decline("balance " + balance + " is below " + amount);
     }
     txn.putLong(CUSTOMER + ":balance", balance - amount);
     txn.add(MERCHANT + ":balance", amount - 10);

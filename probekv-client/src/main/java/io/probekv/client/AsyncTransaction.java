@@ -185,6 +185,13 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
     }
   }
 
+  /** See {@link Transaction#decline}. */
+  public synchronized void decline(String reason) {
+    requireUsable();
+    attempt.decline(new RequestException(ErrorCode.CONDITION_FAILED, reason));
+    throw new ProbeKvException(ErrorCode.CONDITION_FAILED, reason);
+  }
+
   /**
    * Commits after the pending reads complete. Reads are valid only if this succeeds, even without
    * writes, or fails with {@code CONDITION_FAILED}. Cancelling or completing the returned future
@@ -283,7 +290,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
               handle,
               window == null ? attemptOptions : attemptOptions.limitTimeout(window.maxDelayMs()),
               key,
-              options.recordTtl().toMillis(),
+              options.getStoredRecordTtlMs(),
               operations,
               window,
               options.getRequestDigest());

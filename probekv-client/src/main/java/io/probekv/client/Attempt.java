@@ -369,7 +369,9 @@ final class Attempt implements ScanRecovery.Owner {
     }
 
     private boolean trySendDirectly(TxnRequest request) {
+      // Only the coordinator checks a read against the expiry.
       return directLocks != null
+          && options.getExpiryTimestamp() == 0
           && pendingReads.size() == 1
           && request instanceof TxnRequest.Read read
           && directLocks.trySend(

@@ -25,6 +25,7 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
   private final ClientLoop loop;
   private final TransactionOptions options;
   private final Function<AsyncTransaction, CompletableFuture<T>> function;
+  private final @Nullable IdempotencyKey recordKey;
   private final Executor functionExecutor;
   private final Runnable onEnded;
   private final long submittedMicros;
@@ -47,12 +48,14 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
       ClientLoop loop,
       TransactionOptions options,
       Function<AsyncTransaction, CompletableFuture<T>> function,
+      @Nullable IdempotencyKey recordKey,
       Executor functionExecutor,
       @Nullable RetryBudget budget,
       Runnable onEnded) {
     this.loop = loop;
     this.options = options;
     this.function = function;
+    this.recordKey = recordKey;
     this.functionExecutor = functionExecutor;
     this.onEnded = onEnded;
     this.submittedMicros = loop.getNowMicros();
@@ -68,6 +71,7 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
       ClientLoop loop,
       TransactionOptions options,
       Function<AsyncTransaction, CompletableFuture<T>> function,
+      @Nullable IdempotencyKey recordKey,
       Runnable onEnded) {
     boolean isQueued = !options.boundedConcurrency() && !loop.getRuntime().isOnLoop();
     if (isQueued && loop.getCallQueue().refusesArrival()) {
@@ -75,7 +79,7 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
       return createRefusal(options, CallQueue.REFUSAL);
     }
     RetryBudget budget = options.boundedConcurrency() ? null : loop.getRetryBudget();
-    Call<T> call = new Call<>(loop, options, function, loop, budget, onEnded);
+    Call<T> call = new Call<>(loop, options, function, recordKey, loop, budget, onEnded);
     ClientThreads.runOnCompletion(call.result, (value, failure) -> call.stop(CANCELLED));
     call.startDeadlineTimer();
     if (isQueued) {
@@ -101,9 +105,19 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
       ClientLoop loop,
       TransactionOptions options,
       Function<AsyncTransaction, CompletableFuture<T>> function) {
+    return runBlocking(loop, options, function, null);
+  }
+
+  /** Likewise, for a function that stores its result under {@code recordKey}. */
+  static <T extends @Nullable Object> T runBlocking(
+      ClientLoop loop,
+      TransactionOptions options,
+      Function<AsyncTransaction, CompletableFuture<T>> function,
+      @Nullable IdempotencyKey recordKey) {
     ClientThreads.requireBlockingAllowed();
     BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
-    Call<T> call = new Call<>(loop, options, function, tasks::add, null, () -> tasks.add(() -> {}));
+    Call<T> call =
+        new Call<>(loop, options, function, recordKey, tasks::add, null, () -> tasks.add(() -> {}));
     call.startDeadlineTimer();
     call.start();
     try {
@@ -210,7 +224,7 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
     if (failure == null) {
       retries.recordCommit();
       transaction.recordCommit();
-      endCall(null);
+      endCall(recordKey == null ? null : recordKey.findWrittenDecline());
       return;
     }
     long delayMicros = RetryPolicy.NO_RETRY;
@@ -228,7 +242,13 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
       declineCall(attempt, listenerFailure);
       return;
     }
-    if (abort == null) {
+    if (abort == null && recordKey != null && recordKey.tryDeferDecline(failure)) {
+      if (stopCause == null) {
+        scheduleRetry((ProbeKvException) failure, 0);
+      } else {
+        failCall(stopCause, failure);
+      }
+    } else if (abort == null) {
       declineCall(attempt, failure);
     } else if (stopCause != null && abort.isRetryable()) {
       failCall(stopCause, abort);

@@ -6,19 +6,54 @@ import io.probekv.protocol.IdempotencyRecord.ResultType;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Utf8;
 import io.probekv.protocol.ValueKind;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The key under which {@code runIdempotent} stores its function's result. */
-record IdempotencyKey(Key key, TransactionOptions options) {
+/**
+ * The key under which one call of {@code runIdempotent} stores its function's result. A decline
+ * ends the attempt without writes, so the call's later attempts store it instead of running the
+ * function.
+ */
+final class IdempotencyKey {
+  private final Key key;
+  private final TransactionOptions options;
+
+  /** The call's decline, once an attempt has validated it. */
+  private volatile @Nullable ProbeKvException decline;
+
+  /** Whether the latest attempt has found a record. */
+  private volatile boolean hasFoundRecord;
+
+  IdempotencyKey(Key key, TransactionOptions options) {
+    this.key = key;
+    this.options = options;
+  }
+
+  /** Returns whether another attempt must store {@code failure}, with which a valid one ended. */
+  boolean tryDeferDecline(Throwable failure) {
+    if (!hasFoundRecord
+        && failure instanceof ProbeKvException error
+        && error.getCode() == ErrorCode.CONDITION_FAILED) {
+      decline = error;
+      return true;
+    }
+    return false;
+  }
+
+  /** Returns the decline that the latest attempt has written, or null. */
+  @Nullable ProbeKvException findWrittenDecline() {
+    return hasFoundRecord ? null : decline;
+  }
+
   /** Returns the stored result, or else runs {@code function} on this thread and stores its own. */
   <T extends @Nullable Object> T runOnce(
       Transaction transaction, Function<Transaction, T> function) {
     AsyncTransaction delegate = transaction.getDelegate();
     IdempotencyRecord stored = transaction.awaitResult(() -> lockRecord(delegate));
-    return stored != null
-        ? decodeResult(stored)
+    return stored != null || decline != null
+        ? settleCall(delegate, stored)
         : storeResult(delegate, function.apply(transaction));
   }
 
@@ -27,11 +62,30 @@ record IdempotencyKey(Key key, TransactionOptions options) {
     return lockRecord(transaction)
         .thenCompose(
             stored ->
-                stored != null
-                    ? CompletableFuture.completedFuture(IdempotencyKey.<T>decodeResult(stored))
+                stored != null || decline != null
+                    ? CompletableFuture.completedFuture(this.<T>settleCall(transaction, stored))
                     : function
                         .apply(transaction)
                         .thenApply(result -> storeResult(transaction, result)));
+  }
+
+  /** Returns the result in {@code stored}, or else writes the call's decline. */
+  // The call reports a written decline instead of this result.
+  @SuppressWarnings({"TypeParameterUnusedInFormals", "NullAway"})
+  private <T extends @Nullable Object> T settleCall(
+      AsyncTransaction transaction, @Nullable IdempotencyRecord stored) {
+    if (stored != null) {
+      return decodeResult(stored);
+    }
+    writeRecord(
+        transaction,
+        IdempotencyRecord.ofDecline(
+            options.getRequestDigest(), Objects.requireNonNull(decline).getDetail()));
+    return null;
+  }
+
+  private void writeRecord(AsyncTransaction transaction, IdempotencyRecord record) {
+    transaction.write(record.toWrite(key, options.getStoredRecordTtlMs()));
   }
 
   private CompletableFuture<@Nullable IdempotencyRecord> lockRecord(AsyncTransaction transaction) {
@@ -40,6 +94,7 @@ record IdempotencyKey(Key key, TransactionOptions options) {
   }
 
   private @Nullable IdempotencyRecord decodeRecord(byte @Nullable [] value, ValueKind kind) {
+    hasFoundRecord = value != null;
     return value == null
         ? null
         : IdempotencyRecord.decodeRecord(key, value, kind, options.getRequestDigest());
@@ -53,9 +108,7 @@ record IdempotencyKey(Key key, TransactionOptions options) {
               + key
               + ", where runIdempotent stores the result; use another key for the data");
     }
-    transaction.write(
-        encodeResult(options.getRequestDigest(), result)
-            .toWrite(key, options.recordTtl().toMillis()));
+    writeRecord(transaction, encodeResult(options.getRequestDigest(), result));
     return result;
   }
 

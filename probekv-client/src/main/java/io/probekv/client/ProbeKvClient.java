@@ -145,6 +145,13 @@ public final class ProbeKvClient implements AutoCloseable {
    */
   public <T extends @Nullable Object> CompletableFuture<T> runTransactionAsync(
       TransactionOptions options, Function<AsyncTransaction, CompletableFuture<T>> function) {
+    return startCall(options, function, null);
+  }
+
+  private <T extends @Nullable Object> CompletableFuture<T> startCall(
+      TransactionOptions options,
+      Function<AsyncTransaction, CompletableFuture<T>> function,
+      @Nullable IdempotencyKey recordKey) {
     if (pendingTransactionCount.incrementAndGet() > maxPendingTransactions) {
       pendingTransactionCount.decrementAndGet();
       return Call.createRefusal(
@@ -153,7 +160,7 @@ public final class ProbeKvClient implements AutoCloseable {
               ErrorCode.OVERLOADED,
               "the client has reached maxPendingTransactions " + maxPendingTransactions));
     }
-    return Call.startAsync(selectLoop(), options, function, releasePendingSlot);
+    return Call.startAsync(selectLoop(), options, function, recordKey, releasePendingSlot);
   }
 
   public <T extends @Nullable Object> T runIdempotent(
@@ -168,14 +175,21 @@ public final class ProbeKvClient implements AutoCloseable {
    * String}, {@code Long}, {@code Integer} or {@code Boolean}. The function must not write {@code
    * key}.
    *
-   * @throws ProbeKvException {@code IDEMPOTENCY_MISMATCH} if {@code key} holds anything but a
-   *     record with the same {@link TransactionOptions#withRequestDigest digest}
+   * @throws ProbeKvException {@code CONDITION_FAILED} once a crossed floor or a {@link
+   *     Transaction#decline} is stored under {@code key}, so that every repeat gets it too; and
+   *     {@code IDEMPOTENCY_MISMATCH} if {@code key} holds anything but a record with the same
+   *     {@link TransactionOptions#withRequestDigest digest}
    */
   public <T extends @Nullable Object> T runIdempotent(
       String key, TransactionOptions options, Function<Transaction, T> function) {
     IdempotencyKey recordKey = new IdempotencyKey(Key.of(key), options);
-    return runTransaction(
-        options.withIdempotent(true), transaction -> recordKey.runOnce(transaction, function));
+    return Call.runBlocking(
+        selectLoop(),
+        options.withIdempotent(true),
+        transaction ->
+            CompletableFuture.completedFuture(
+                recordKey.runOnce(new Transaction(transaction), function)),
+        recordKey);
   }
 
   public void runIdempotentWithoutResult(String key, Consumer<Transaction> function) {
@@ -199,8 +213,10 @@ public final class ProbeKvClient implements AutoCloseable {
       TransactionOptions options,
       Function<AsyncTransaction, CompletableFuture<T>> function) {
     IdempotencyKey recordKey = new IdempotencyKey(Key.of(key), options);
-    return runTransactionAsync(
-        options.withIdempotent(true), transaction -> recordKey.runOnceAsync(transaction, function));
+    return startCall(
+        options.withIdempotent(true),
+        transaction -> recordKey.runOnceAsync(transaction, function),
+        recordKey);
   }
 
   public void execute(String key, Operations operations) {

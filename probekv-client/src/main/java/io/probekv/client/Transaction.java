@@ -128,6 +128,16 @@ public final class Transaction implements TransactionWriter, AutoCloseable {
     return entries;
   }
 
+  /**
+   * Discards the writes, and ends the transaction with {@code CONDITION_FAILED} and {@code reason}
+   * once its reads have proved valid. {@code runIdempotent} stores that, and every repeat gets it.
+   *
+   * @throws ProbeKvException always, to leave the function; catching it does not undo the decline
+   */
+  public void decline(String reason) {
+    delegate.decline(reason);
+  }
+
   @Override
   public void write(Write write) {
     delegate.write(write);

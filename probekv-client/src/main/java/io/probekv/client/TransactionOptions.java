@@ -8,6 +8,7 @@ import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.retry.RetryBudget;
 import io.probekv.protocol.retry.RetryPolicy;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public final class TransactionOptions {
     boolean idempotent;
     boolean boundedConcurrency;
     Duration recordTtl = Duration.ZERO;
+    @Nullable Instant recordExpiry;
     byte[] requestDigest = IdempotencyRecord.NO_DIGEST;
     Consumer<ProbeKvException> abortListener = failure -> {};
 
@@ -112,11 +114,34 @@ public final class TransactionOptions {
   /**
    * Sets how long {@code runIdempotent} and {@code execute} keep a record; zero means forever. The
    * call must commit within half of it, so repeats are safe during the first half. With {@link
-   * #withIdempotent}, it declares the TTL of the function's own record.
+   * #withIdempotent}, it declares the TTL of the function's own record. It replaces {@link
+   * #withRecordExpiry}.
    */
   public TransactionOptions withRecordTtl(Duration value) {
     Arguments.requireZeroOrMillis("recordTtl", value, Limits.MAX_TTL_MS);
-    return copyWith(v -> v.recordTtl = value);
+    return copyWith(
+        v -> {
+          v.recordTtl = value;
+          v.recordExpiry = null;
+        });
+  }
+
+  /**
+   * Makes {@code runIdempotent} and {@code execute} keep their record at least until {@code value},
+   * after which no copy of the request applies. Pass the same time with every repeat. With {@link
+   * #withIdempotent}, the function's own record must live that long. It replaces {@link
+   * #withRecordTtl}.
+   */
+  public TransactionOptions withRecordExpiry(Instant value) {
+    if (value.isBefore(Instant.ofEpochMilli(1))
+        || value.isAfter(Instant.ofEpochMilli(Limits.MAX_EXPIRY_MS))) {
+      throw new IllegalArgumentException("recordExpiry " + value + " is not between 1970 and 2100");
+    }
+    return copyWith(
+        v -> {
+          v.recordTtl = Duration.ZERO;
+          v.recordExpiry = value;
+        });
   }
 
   /**
@@ -177,12 +202,31 @@ public final class TransactionOptions {
     return values.recordTtl;
   }
 
+  public @Nullable Instant recordExpiry() {
+    return values.recordExpiry;
+  }
+
   public Consumer<ProbeKvException> abortListener() {
     return values.abortListener;
   }
 
   byte[] getRequestDigest() {
     return values.requestDigest;
+  }
+
+  /** Returns the TTL of the record's write. */
+  long getStoredRecordTtlMs() {
+    return values.recordExpiry != null
+        ? IdempotencyRecord.UNTIL_EXPIRY_TTL_MS
+        : values.recordTtl.toMillis();
+  }
+
+  /** Returns the {@link TxnOptions#expiryTimestamp} of every attempt. */
+  long getExpiryTimestamp() {
+    Instant expiry = values.recordExpiry;
+    return expiry == null || !idempotent()
+        ? 0
+        : expiry.getEpochSecond() * 1_000_000 + expiry.getNano() / 1000;
   }
 
   boolean hasTimeout() {
@@ -217,7 +261,8 @@ public final class TransactionOptions {
         label(),
         idempotent(),
         readsUncommitted,
-        remainingMs);
+        remainingMs,
+        getExpiryTimestamp());
   }
 
   private int computeLockTimeoutMs(int retryRemainingMs) {

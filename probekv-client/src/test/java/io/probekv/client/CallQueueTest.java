@@ -62,6 +62,7 @@ class CallQueueTest {
             loop,
             TransactionOptions.DEFAULT.withTimeout(Duration.ofMillis(100)),
             transaction -> CompletableFuture.completedFuture(true),
+            null,
             () -> {});
 
     offerLoad(0, 150);
@@ -195,6 +196,7 @@ class CallQueueTest {
             loop,
             TransactionOptions.DEFAULT.withMaxAttempts(1),
             transaction -> CompletableFuture.failedFuture(new ProbeKvException(cause)),
+            null,
             () -> {});
     runtime.runTurn();
     assertThat(result).isCompletedExceptionally();
@@ -228,6 +230,7 @@ class CallQueueTest {
               runtime.nowMicros += START_COST_MICROS;
               return CompletableFuture.completedFuture(true);
             },
+            null,
             () -> pendingCount--);
     ClientThreads.runOnCompletion(
         result,

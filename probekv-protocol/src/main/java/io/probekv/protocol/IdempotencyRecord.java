@@ -20,7 +20,13 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
   /** The longest digest that a caller may give. */
   public static final int MAX_DIGEST_BYTES = 256;
 
-  /** Why a request may not commit any more. */
+  /** The TTL of a record that {@code TxnOptions.expiryTimestamp} keeps alive. */
+  public static final long UNTIL_EXPIRY_TTL_MS = 1;
+
+  /** The least TTL for a request that carries no time, so that no server can tell its age. */
+  private static final long MIN_UNDATED_TTL_MS = 3_600_000;
+
+  /** Why a request may not commit any more. Released clients match this text. */
   public static final String MAY_HAVE_EXPIRED =
       "the request is too old for the TTL of its idempotency record";
 
@@ -53,6 +59,17 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
   /** Returns the record of a commit without a result. */
   public static IdempotencyRecord ofCommit(byte[] digest) {
     return new IdempotencyRecord(digest, ResultType.NONE, new byte[0]);
+  }
+
+  /** Returns the record of a decline with {@code message}. */
+  public static IdempotencyRecord ofDecline(byte[] digest, String message) {
+    return new IdempotencyRecord(
+        digest, ResultType.CONDITION_FAILED, message.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Returns the TTL of the record of a request that asks for {@code ttlMs} and carries no time. */
+  public static long computeUndatedTtlMs(long ttlMs) {
+    return ttlMs <= 0 ? ttlMs : Math.max(ttlMs, MIN_UNDATED_TTL_MS);
   }
 
   /** Returns the write that stores this record. */

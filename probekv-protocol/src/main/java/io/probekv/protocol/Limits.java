@@ -22,6 +22,9 @@ public final class Limits {
   public static final int MAX_SCAN_PAGE_KEYS = 10_000;
   public static final long MAX_TTL_MS = 100L * 365 * 24 * 3600 * 1000;
 
+  /** The latest Unix time at which an idempotency record may expire: the start of the year 2100. */
+  public static final long MAX_EXPIRY_MS = 4_102_444_800_000L;
+
   private static final String STRIPE_ACCESS = "a client cannot access the stripes of a counter";
 
   private Limits() {}

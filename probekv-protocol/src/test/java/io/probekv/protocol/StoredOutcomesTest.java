@@ -39,16 +39,14 @@ class StoredOutcomesTest {
   }
 
   @Test
-  void requestDigestAfterOperationDigestIsCompared() {
+  void digestThatOnlyStartsWithTheOperationDigestIsAMismatch() {
     byte[] digest = Arrays.copyOf(OPERATION_DIGEST, OPERATION_DIGEST.length + 1);
     byte[] value =
         new IdempotencyRecord(digest, IdempotencyRecord.ResultType.NONE, new byte[0])
             .toWrite(KEY, 0)
             .value();
 
-    assertThat(decodeOutcome(value, new byte[] {0})).isEqualTo(new Reply.Ok());
-    assertThat(decodeOutcome(value, IdempotencyRecord.NO_DIGEST)).isEqualTo(new Reply.Ok());
-    assertThat(((Reply.Failure) decodeOutcome(value, new byte[] {1})).code())
+    assertThat(((Reply.Failure) decodeOutcome(value, IdempotencyRecord.NO_DIGEST)).code())
         .isEqualTo(ErrorCode.IDEMPOTENCY_MISMATCH);
   }
 

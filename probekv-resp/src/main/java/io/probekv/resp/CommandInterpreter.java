@@ -107,6 +107,10 @@ public final class CommandInterpreter {
     if (name.equals("SCAN")) {
       return new Job.Scan(client, new KeyScan(new ArgumentReader(command)));
     }
+    if (name.equals("TIME")) {
+      new ArgumentReader(command).requireEnd();
+      return new Job.Immediate(encodeClusterTime(ageClock.getAsLong()));
+    }
     if (name.equals("MULTI")) {
       // The block opens even if its arguments are invalid, so the rest of a pipeline cannot
       // autocommit.
@@ -118,6 +122,18 @@ public final class CommandInterpreter {
       throw new RequestException(ErrorCode.ERR, name + " without MULTI");
     }
     return new Job.Immediate(connectionCommands.executeCommand(command));
+  }
+
+  private static RespValue encodeClusterTime(long timestamp) {
+    long seconds = timestamp / 1_000_000;
+    if (seconds <= 0) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE, "the server has not learned the cluster's time");
+    }
+    return new RespValue.Aggregate(
+        List.of(
+            RespValue.encodeText(Long.toString(seconds)),
+            RespValue.encodeText(Long.toString(timestamp % 1_000_000))));
   }
 
   private Job createJobInMulti(MultiBlock block, RespCommand command, ClientIdentity client) {

@@ -5,7 +5,6 @@ import io.netty.channel.EventLoopGroup;
 import io.probekv.core.node.Node;
 import io.probekv.core.node.ServerContext;
 import io.probekv.core.placement.ActiveVersion;
-import io.probekv.core.runtime.PauseMonitor;
 import io.probekv.core.txn.Coordinator;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.ClusterRequest;
@@ -250,8 +249,7 @@ public final class Server {
                     assignment.serverId(),
                     node::getClusterVersion,
                     node.getCoordinator(),
-                    transport,
-                    new PauseMonitor(loop)));
+                    transport));
             barrier.arriveAndAwaitAdvance();
           });
     }

@@ -96,6 +96,7 @@ public final class RestoreCommand implements Callable<Integer> {
         throw new IllegalStateException(
             "in " + path + ", " + interval + "; choose another --time, or pass --allow-partial");
       }
+      TargetTime.advancePast(client, cluster.connection.createClientOptions(), prefix, timestamp);
       try (RestorePoint point =
           new RestorePoint(
               index, timestamp, prefix, RestorePoint.MAX_BUFFERED_BYTES, temporaryDirectory)) {

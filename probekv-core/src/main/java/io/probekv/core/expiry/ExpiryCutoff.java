@@ -2,7 +2,9 @@ package io.probekv.core.expiry;
 
 import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +14,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shardTime values with an expiry time at or before this shard time have expired
  * @param lockedValues exceptions: a lock holder has read them, and must keep seeing them
+ * @param timeOffset this and every later cutoff has a timestamp above its {@code shardTime} plus
+ *     this offset, which therefore converts a timestamp to an expiry time; or 0
  */
-public record ExpiryCutoff(@Fixed long timestamp, long shardTime, List<LockedValue> lockedValues) {
+public record ExpiryCutoff(
+    @Fixed long timestamp,
+    long shardTime,
+    List<LockedValue> lockedValues,
+    @Since(ClusterVersions.THIRD) long timeOffset) {
+  public ExpiryCutoff(long timestamp, long shardTime, List<LockedValue> lockedValues) {
+    this(timestamp, shardTime, lockedValues, 0);
+  }
+
   /**
    * The value of {@code key} that has the expiry time {@code expiry}. The holder's own write of the
    * key is not exempt: it may have expired under an earlier cutoff, and would return.
@@ -35,7 +47,7 @@ public record ExpiryCutoff(@Fixed long timestamp, long shardTime, List<LockedVal
   }
 
   public ExpiryCutoff withLockedValues(List<LockedValue> values) {
-    return new ExpiryCutoff(timestamp, shardTime, values);
+    return new ExpiryCutoff(timestamp, shardTime, values, timeOffset);
   }
 
   private boolean isLocked(Key key, long expiry) {

@@ -292,7 +292,7 @@ public final class Node {
    * applies a timeout.
    */
   public void handOver(Runnable onDone) {
-    coordinator.startDrainingNewClients(SHUTDOWN_REASON);
+    coordinator.startDraining(SHUTDOWN_REASON);
     awaitLockHolders(loop.getMonotonicMs(), onDone);
   }
 
@@ -306,7 +306,6 @@ public final class Node {
       loop.schedule(HANDOVER_POLL_MS, () -> awaitLockHolders(startMs, onDone));
       return;
     }
-    coordinator.startDraining(SHUTDOWN_REASON);
     placement.markStopping();
     replicaHost.startHandover();
     pollHandover(onDone);

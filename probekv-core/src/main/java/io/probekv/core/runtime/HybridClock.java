@@ -32,6 +32,11 @@ public final class HybridClock {
     return getTimeMicros.getAsLong();
   }
 
+  /** Returns the cluster's time: that of the timestamps, without the lead of a ceiling. */
+  public long readTimeMicros() {
+    return Math.max(getPhysicalMicros(), latest - MAX_LEAD_MICROS);
+  }
+
   public void observeTimestamp(long timestamp) {
     latest = Math.max(latest, timestamp);
   }

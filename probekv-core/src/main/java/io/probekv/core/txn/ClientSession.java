@@ -1,6 +1,5 @@
 package io.probekv.core.txn;
 
-import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.txn.commit.CommitSequence;
 import io.probekv.core.txn.lifecycle.ClientOrigin;
 import io.probekv.core.txn.lifecycle.CoordinatorOperation;
@@ -11,7 +10,9 @@ import io.probekv.core.txn.lifecycle.TransactionTable;
 import io.probekv.core.txn.read.LockingRead;
 import io.probekv.core.txn.read.ScanRead;
 import io.probekv.core.txn.read.SnapshotRead;
+import io.probekv.core.txn.state.PendingRequest;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.LockMode;
@@ -64,7 +65,7 @@ public final class ClientSession extends Session {
     } else if (request instanceof TxnRequest.Commit commit) {
       startCommit(requestId, commit, 0, sink);
     } else if (request instanceof TxnRequest.Execute execute) {
-      startExecution(requestId, execute, 0);
+      startExecution(requestId, execute);
     } else if (request instanceof TxnRequest.Get get) {
       Transaction transaction =
           beginTransaction(
@@ -86,11 +87,9 @@ public final class ClientSession extends Session {
         transaction.recordActivity();
       }
       sendReply(requestId, CoordinatorOperation.OK);
+    } else if (request instanceof TxnRequest.RaiseTime raise) {
+      sendReply(requestId, raiseTime(raise.timestamp()));
     } else if (request instanceof TxnRequest.Ping ping) {
-      // Each Java client starts with a ping, and only those of 1.0.0 request nothing in it.
-      if (ping.equals(new TxnRequest.Ping())) {
-        markOldClient();
-      }
       sendReply(
           requestId,
           new TxnReply.Pong(
@@ -157,8 +156,30 @@ public final class ClientSession extends Session {
                 read.keys(),
                 read.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED,
                 transaction.getOptions().readsUncommitted(),
-                transaction::completeRequest);
+                (request, values) -> completeLockingRead(transaction, request, values));
     operation.start(accessesStripes() ? null : RequestChecks.checkRead(transaction, read));
+  }
+
+  /**
+   * The clock has observed the timestamps of the shards that served the read. So it is past the
+   * expiry if the read has missed the request's expired record.
+   */
+  private void completeLockingRead(Transaction transaction, PendingRequest request, Reply values) {
+    long expiryTimestamp = transaction.getOptions().expiryTimestamp();
+    if (expiryTimestamp != 0 && context.clock().nextTimestamp() > expiryTimestamp) {
+      transaction.abort(ErrorCode.UNAVAILABLE, IdempotencyRecord.MAY_HAVE_EXPIRED);
+    } else {
+      transaction.completeRequest(request, values);
+    }
+  }
+
+  private Reply raiseTime(long timestamp) {
+    String problem = Limits.checkRange("timestamp", timestamp, 0, Limits.MAX_EXPIRY_MS * 1000);
+    if (problem != null) {
+      return Reply.Failure.of(ErrorCode.ERR, problem);
+    }
+    context.clock().observeTimestamp(timestamp);
+    return CoordinatorOperation.OK;
   }
 
   private void startScan(
@@ -173,15 +194,14 @@ public final class ClientSession extends Session {
     }
   }
 
-  /** Starts {@code execute}, which may have waited in its socket for {@code unreadMs}. */
-  public void startExecution(long requestId, TxnRequest.Execute execute, long unreadMs) {
+  private void startExecution(long requestId, TxnRequest.Execute execute) {
     String problem =
         findTransaction(execute.handle()) != null
             ? "handle " + execute.handle() + " is in use"
             : RequestChecks.checkExecute(execute);
     if (problem == null) {
       byte[] digest = operationDigest.computeDigest(execute.operations());
-      new Execution(this, context.loop(), requestId, execute, digest, unreadMs).start();
+      new Execution(this, context.loop(), requestId, execute, digest).start();
     } else {
       sendReply(requestId, Reply.Failure.of(ErrorCode.ERR, problem));
     }
@@ -209,10 +229,7 @@ public final class ClientSession extends Session {
    * the hybrid clock is ahead of its physical time and stands still.
    */
   long readClusterTime() {
-    HybridClock clock = context.clock();
-    long timestamp =
-        Math.max(
-            clock.getPhysicalMicros(), clock.getLatestTimestamp() - HybridClock.MAX_LEAD_MICROS);
+    long timestamp = context.clock().readTimeMicros();
     long monotonicMicros = context.loop().readMonotonicMicros();
     if (timestamp > TxnReply.Pong.UNSET_TIMESTAMP) {
       clockOffsetMicros = Math.max(clockOffsetMicros, timestamp - monotonicMicros);

@@ -111,6 +111,10 @@ public final class Coordinator {
     return context.clock().nextTimestamp();
   }
 
+  public int getClusterVersion() {
+    return context.clusterVersion().getAsInt();
+  }
+
   public int getOpenTransactionCount() {
     return table.getOpenCount();
   }
@@ -120,7 +124,7 @@ public final class Coordinator {
    * now, and counts it, or returns null. A caller can thereby refuse it before creating its state.
    */
   public Reply.@Nullable Failure tryRefuseStart(int timeoutMs) {
-    Reply.Failure refusal = table.findRefusal(timeoutMs, /* isOldClient= */ false);
+    Reply.Failure refusal = table.findRefusal(timeoutMs);
     if (refusal == null || !refusal.isStartRefusal()) {
       return null;
     }
@@ -133,15 +137,7 @@ public final class Coordinator {
    * finish.
    */
   public void startDraining(String reason) {
-    table.startDraining(reason, /* includesOldClients= */ true);
-  }
-
-  /**
-   * Like {@link #startDraining}, but still serves the Java clients of 1.0.0. They return to a
-   * shard's leader after each refusal.
-   */
-  public void startDrainingNewClients(String reason) {
-    table.startDraining(reason, /* includesOldClients= */ false);
+    table.startDraining(reason);
   }
 
   public void handleMessage(int senderId, CoordinatorMessage message) {

@@ -128,6 +128,11 @@ public sealed interface Reply
           : new Failure(ownCode, message, age, null, retryAfterMs, reasonId, null);
     }
 
+    /** Returns whether the attempt came after its window or expiry. */
+    public boolean isLateRefusal() {
+      return code == ErrorCode.UNAVAILABLE && getReason() == FailureReason.RECORD_MAY_HAVE_EXPIRED;
+    }
+
     public boolean isStartRefusal() {
       return code == ErrorCode.OVERLOADED && getReason() == FailureReason.TOO_BUSY;
     }

@@ -15,10 +15,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Matches a {@link TxnRequest.Execute} with the value under its idempotency key.
+ * Matches a request with the value under its idempotency key.
  *
- * <p>The request digest ends the record's payload, in hexadecimal. Release 1.0.0 compares only the
- * record's own digest, so it recognizes a repeat. Commit 575246bb appended it to that digest.
+ * <p>A record's own digest identifies the operations of a {@link TxnRequest.Execute}, so the
+ * caller's request digest ends its payload, in hexadecimal.
  */
 public final class StoredOutcomes {
   /** Precedes the request digest. UTF-8 text never has this byte. */
@@ -63,19 +63,12 @@ public final class StoredOutcomes {
 
   private static boolean isSameRequest(
       IdempotencyRecord record, byte[] operationDigest, byte[] requestDigest) {
-    byte[] digest = record.digest();
-    int length = operationDigest.length;
-    if (digest.length < length || !Arrays.equals(digest, 0, length, operationDigest, 0, length)) {
-      return false;
-    }
     byte[] payload = record.payload();
-    byte[] suffix =
-        digest.length > length
-            ? encodeSuffix(Arrays.copyOfRange(digest, length, digest.length))
-            : Arrays.copyOfRange(payload, findSuffixOffset(payload), payload.length);
-    return suffix.length == 0
-        || requestDigest.length == 0
-        || Arrays.equals(suffix, encodeSuffix(requestDigest));
+    byte[] suffix = Arrays.copyOfRange(payload, findSuffixOffset(payload), payload.length);
+    return Arrays.equals(record.digest(), operationDigest)
+        && (suffix.length == 0
+            || requestDigest.length == 0
+            || Arrays.equals(suffix, encodeSuffix(requestDigest)));
   }
 
   private static byte[] encodeSuffix(byte[] requestDigest) {

@@ -1,5 +1,8 @@
 package io.probekv.protocol.client;
 
+import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.protocol.wire.Since;
+
 /**
  * The settings of one attempt, sent with its first request.
  *
@@ -15,6 +18,8 @@ package io.probekv.protocol.client;
  * @param timeoutMs the time left until the call's deadline, or 0 if it has none. At the deadline
  *     the attempt fails with {@code TXN_TIMEOUT}, or with {@code OUTCOME_UNKNOWN} if its prepares
  *     can no longer be cancelled in time.
+ * @param expiryTimestamp 0, or the timestamp after which the attempt can neither lock nor prepare.
+ *     An idempotency record that it writes with a TTL expires only after that timestamp.
  */
 public record TxnOptions(
     boolean readOnly,
@@ -23,7 +28,8 @@ public record TxnOptions(
     String label,
     boolean idempotent,
     boolean readsUncommitted,
-    int timeoutMs) {
+    int timeoutMs,
+    @Since(ClusterVersions.THIRD) long expiryTimestamp) {
   /** The lock timeout of a server whose settings name no other. */
   public static final int DEFAULT_LOCK_TIMEOUT_MS = 10_000;
 
@@ -42,11 +48,36 @@ public record TxnOptions(
   public TxnOptions createFollowUp(long inheritedAge, long elapsedMs) {
     int remainingMs = timeoutMs == 0 ? 0 : (int) Math.max(1, timeoutMs - elapsedMs);
     return new TxnOptions(
-        readOnly, inheritedAge, lockTimeoutMs, label, idempotent, false, remainingMs);
+        readOnly,
+        inheritedAge,
+        lockTimeoutMs,
+        label,
+        idempotent,
+        false,
+        remainingMs,
+        expiryTimestamp);
   }
 
   public TxnOptions withoutUncommittedReads() {
-    return new TxnOptions(readOnly, age, lockTimeoutMs, label, idempotent, false, timeoutMs);
+    return new TxnOptions(
+        readOnly, age, lockTimeoutMs, label, idempotent, false, timeoutMs, expiryTimestamp);
+  }
+
+  public TxnOptions withExpiry(long timestamp) {
+    return new TxnOptions(
+        readOnly, age, lockTimeoutMs, label, idempotent, readsUncommitted, timeoutMs, timestamp);
+  }
+
+  /** Creates the options of an attempt without an expiry. */
+  public TxnOptions(
+      boolean readOnly,
+      long age,
+      int lockTimeoutMs,
+      String label,
+      boolean idempotent,
+      boolean readsUncommitted,
+      int timeoutMs) {
+    this(readOnly, age, lockTimeoutMs, label, idempotent, readsUncommitted, timeoutMs, 0);
   }
 
   /** Creates the options of an attempt without a deadline. */
@@ -68,6 +99,13 @@ public record TxnOptions(
     return timeoutMs < 0
         ? this
         : new TxnOptions(
-            readOnly, age, lockTimeoutMs, label, idempotent, readsUncommitted, (int) limitMs);
+            readOnly,
+            age,
+            lockTimeoutMs,
+            label,
+            idempotent,
+            readsUncommitted,
+            (int) limitMs,
+            expiryTimestamp);
   }
 }

@@ -104,8 +104,9 @@ public sealed interface TxnRequest extends Request {
    * digest of {@code operations}. The reply is that outcome, {@link Reply.Ok} or {@code
    * CONDITION_FAILED}, or else {@code IDEMPOTENCY_MISMATCH} or the failure of this attempt.
    *
-   * @param recordTtlMs the record's least lifetime, or 0 to keep it forever
-   * @param window null if the attempt may commit at any time
+   * @param recordTtlMs the record's least lifetime, or 0 to keep it forever. It is at least an hour
+   *     if the request has neither a window nor a {@link TxnOptions#expiryTimestamp}.
+   * @param window null unless the call has a deadline in its coordinator's time
    * @param requestDigest the caller's own identification of the request; may be empty
    */
   @Tag(6)
@@ -226,9 +227,17 @@ public sealed interface TxnRequest extends Request {
   record KeepAlive(long handle) implements TxnRequest {}
 
   /**
+   * Makes the coordinator's later timestamps exceed {@code timestamp}, and so the cluster's. The
+   * reply is {@link Reply.Ok}.
+   */
+  @Tag(10)
+  @Since(ClusterVersions.THIRD)
+  record RaiseTime(long timestamp) implements TxnRequest {}
+
+  /**
    * Checks that the coordinator responds. The reply is {@link TxnReply.Pong}.
    *
-   * @param requestsTimestamp clients of builds before 1.0.0 cannot read a reply with a timestamp
+   * @param requestsTimestamp whether the reply has the cluster's time
    */
   @Tag(5)
   record Ping(

@@ -148,6 +148,8 @@ public sealed interface ShardMessage extends PeerMessage
    *     locks. The deadlock detector does not see such a wait
    * @param deadlineTimestamp if positive, a shard whose clock has passed it refuses the attempt
    * @param omitsRangeChecks the shard withdraws the attempt if it adds to a large value
+   * @param keepsRecordUntilDeadline the idempotency records with a TTL among {@code writes} expire
+   *     only after {@code deadlineTimestamp}
    */
   @Tag(42)
   record Prepare(
@@ -164,7 +166,8 @@ public sealed interface ShardMessage extends PeerMessage
       List<Condition> conditions,
       LogicalWrites logicalWrites,
       @Since(value = ClusterVersions.SECOND, ignorable = true) long deadlineTimestamp,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean omitsRangeChecks)
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean omitsRangeChecks,
+      @Since(ClusterVersions.THIRD) boolean keepsRecordUntilDeadline)
       implements LockingCall {}
 
   /** Replaces a {@link Prepare}: refuses the transaction durably unless it is already prepared. */

@@ -43,9 +43,14 @@ public sealed interface TokenMessage extends PeerMessage {
   @Tag(2)
   record Commit(List<Operation> operations, @Fixed long checksum) implements Step {}
 
-  /** {@code TXN.DECLINE}: validates the reads, and writes nothing. */
+  /**
+   * {@code TXN.DECLINE}: validates the reads, and writes only the idempotency record.
+   *
+   * @param reason the message that a repeat gets; may be empty
+   */
   @Tag(3)
-  record Decline() implements Step {}
+  record Decline(@Since(value = ClusterVersions.THIRD, ignorable = true) String reason)
+      implements Step {}
 
   /**
    * Aborts with {@code cause}, unless the commit can no longer be cancelled.

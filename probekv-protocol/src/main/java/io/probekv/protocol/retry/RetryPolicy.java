@@ -42,7 +42,7 @@ public final class RetryPolicy {
    * @param maxAttempts 1 disables retries
    * @param idempotent {@code OUTCOME_UNKNOWN} is retried too, and other calls may be copies of this
    *     one
-   * @param recordTtlMs the TTL of an idempotent call's record, or 0 if it never expires
+   * @param recordTtlMs the TTL of an idempotent call's record, or 0 if it has none
    */
   public record Settings(
       String label,
@@ -158,7 +158,9 @@ public final class RetryPolicy {
             : Math.min(settings.timeoutMs, settings.retryTimeoutMs);
     long remainingMicros = startMicros + limitMs * 1000 - nowMicros;
     long retryAfterMicros = failure.retryAfterMs() * 1000L;
-    if (!retryable || !allowsRetry() || remainingMicros <= retryAfterMicros) {
+    // Without a window of its own, the call has an expiry, which no retry can meet any more.
+    boolean hasExpired = recordDeadline == null && failure.isLateRefusal();
+    if (!retryable || hasExpired || !allowsRetry() || remainingMicros <= retryAfterMicros) {
       return NO_RETRY;
     }
     long delayMicros =

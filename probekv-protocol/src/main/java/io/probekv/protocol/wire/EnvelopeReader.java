@@ -16,9 +16,6 @@ final class EnvelopeReader {
   EnvelopeReader(WireReader input, int maxClusterVersion) {
     maxSection = Addition.getLastSection(maxClusterVersion);
     int requiredSection = input.readVarInt();
-    if (Integer.compareUnsigned(requiredSection, maxSection) > 0) {
-      throw new UnsupportedVersionException(requiredSection, maxSection);
-    }
     body = initializeSection(input.readSlice(), Addition.BODY_SECTION);
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       int number = input.readVarInt();
@@ -26,6 +23,9 @@ final class EnvelopeReader {
       if (number > Addition.BODY_SECTION && number <= maxSection) {
         sectionsByNumber.put(number, initializeSection(section, number));
       }
+    }
+    if (Integer.compareUnsigned(requiredSection, maxSection) > 0) {
+      throw new UnsupportedVersionException(requiredSection, maxSection);
     }
   }
 

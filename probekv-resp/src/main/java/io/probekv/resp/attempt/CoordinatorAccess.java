@@ -24,6 +24,11 @@ public interface CoordinatorAccess {
      */
     long allocateAge();
 
+    /** Returns whether a server of cluster version 2 may be running. */
+    default boolean mayHaveVersion2Servers() {
+      return false;
+    }
+
     /** Returns false while the server has no coordinator. */
     default boolean isStarted() {
       return true;

@@ -8,6 +8,7 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -33,6 +34,12 @@ public final class SessionAccess implements CoordinatorAccess {
     public long allocateAge() {
       Coordinator coordinator = coordinatorSupplier.get();
       return coordinator == null ? 0 : coordinator.allocateAge();
+    }
+
+    @Override
+    public boolean mayHaveVersion2Servers() {
+      Coordinator coordinator = coordinatorSupplier.get();
+      return coordinator == null || coordinator.getClusterVersion() < ClusterVersions.THIRD;
     }
 
     @Override

@@ -1,11 +1,11 @@
 package io.probekv.resp.autocommit;
 
 import io.probekv.core.runtime.Loop;
-import io.probekv.core.runtime.PauseMonitor;
 import io.probekv.protocol.retry.RetryBudget;
 import io.probekv.protocol.retry.RetryPolicy;
 import io.probekv.resp.attempt.ClientIdentity;
 import io.probekv.resp.attempt.CoordinatorAccess;
+import io.probekv.resp.version2.PauseMonitor;
 
 /** What one loop's commands share if each is a whole transaction that the server retries. */
 public final class AutocommitContext {

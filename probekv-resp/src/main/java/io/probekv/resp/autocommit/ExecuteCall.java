@@ -13,6 +13,7 @@ import io.probekv.protocol.retry.RetryPolicy;
 import io.probekv.resp.attempt.CoordinatorAccess;
 import io.probekv.resp.command.Job;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,23 +30,26 @@ public final class ExecuteCall {
   private final RetryLoop retries;
   private final int timeoutMs;
   private final long deadlineMs;
+  private final boolean hasWindow;
   private @Nullable CoordinatorAccess attempt;
 
   /**
-   * {@code queuedMs} is the time since the command's arrival, and {@code unreadMs} its time behind
-   * back pressure before that.
+   * {@code queuedMs} is the time since the command was read. If {@code unreadMs}, its time in the
+   * socket before that, is present, the attempts have a {@link CommitWindow} from its arrival.
    */
   public ExecuteCall(
       AutocommitContext context,
       Job.Execute execute,
       long queuedMs,
-      long unreadMs,
+      OptionalLong unreadMs,
       Consumer<Reply> onOutcome) {
     this.context = context;
     this.execute = execute;
     this.onOutcome = onOutcome;
     timeoutMs = execute.timeoutMs() == 0 ? DEFAULT_TIMEOUT_MS : execute.timeoutMs();
     deadlineMs = context.loop.getMonotonicMs() - queuedMs + timeoutMs;
+    hasWindow = unreadMs.isPresent();
+    long ttlMs = execute.lifetime().ttlMs();
     RetryPolicy.Settings settings =
         new RetryPolicy.Settings(
             execute.client().name(),
@@ -53,31 +57,26 @@ public final class ExecuteCall {
             timeoutMs,
             Integer.MAX_VALUE,
             true,
-            execute.recordTtlMs());
+            hasWindow ? ttlMs : IdempotencyRecord.computeUndatedTtlMs(ttlMs));
     retries =
         new RetryLoop(
             context.loop,
             context.createRetryPolicy(settings, queuedMs),
             this::startAttempt,
             (failure, lastAbort) -> reportFailure(failure));
-    retries.getPolicy().backdateRequest(unreadMs);
+    retries.getPolicy().backdateRequest(unreadMs.orElse(0));
   }
 
-  /** Starts the first attempt within {@code maxDelayMs}, and returns what retries it. */
-  public RetryLoop start(long maxDelayMs) {
-    long remainingMs = deadlineMs - context.loop.getMonotonicMs();
-    if (remainingMs <= 0) {
-      reportFailure(createTimeoutFailure().toUnknownOutcome());
-    } else if (maxDelayMs > 0) {
-      retries.scheduleAttempt(Math.min(maxDelayMs, remainingMs / 4), createTimeoutFailure());
+  /** Starts the first attempt, and returns what retries it. */
+  public RetryLoop start() {
+    if (context.loop.getMonotonicMs() >= deadlineMs) {
+      reportFailure(
+          Reply.Failure.of(ErrorCode.TXN_TIMEOUT, RetryPolicy.describeTimeout(timeoutMs))
+              .toUnknownOutcome());
     } else {
       retries.startAttempt();
     }
     return retries;
-  }
-
-  private Reply.Failure createTimeoutFailure() {
-    return Reply.Failure.of(ErrorCode.TXN_TIMEOUT, RetryPolicy.describeTimeout(timeoutMs));
   }
 
   public boolean isQueuedForLock() {
@@ -87,16 +86,18 @@ public final class ExecuteCall {
   private Runnable startAttempt(RetryLoop call) {
     RetryPolicy policy = call.getPolicy();
     int remainingMs = policy.getRemainingMs(context.loop.getMonotonicMicros());
-    CommitWindow window = policy.createCommitWindow(context.loop.getMonotonicMicros());
+    CommitWindow window =
+        hasWindow ? policy.createCommitWindow(context.loop.getMonotonicMicros()) : null;
     CoordinatorAccess started = context.createCommandAttempt(execute.client());
     attempt = started;
     started.sendRequest(
         new TxnRequest.Execute(
             CoordinatorAccess.HANDLE,
             new TxnOptions(
-                false, policy.getAge(), 0, execute.client().name(), true, false, remainingMs),
+                    false, policy.getAge(), 0, execute.client().name(), true, false, remainingMs)
+                .withExpiry(execute.lifetime().expiryTimestamp()),
             execute.idempotencyKey(),
-            execute.recordTtlMs(),
+            execute.lifetime().computeStoredTtlMs(),
             execute.operations(),
             window == null ? null : window.withSendTimestamp(0),
             IdempotencyRecord.NO_DIGEST),

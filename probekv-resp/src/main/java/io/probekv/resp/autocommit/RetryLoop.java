@@ -67,7 +67,7 @@ public final class RetryLoop {
   }
 
   /** Starts an attempt after {@code delayMs}, or reports {@code failure} if the call has ended. */
-  void scheduleAttempt(long delayMs, Reply.Failure failure) {
+  private void scheduleAttempt(long delayMs, Reply.Failure failure) {
     loop.schedule(
         delayMs,
         () -> {

@@ -11,14 +11,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The arguments of {@code TXN.BEGIN}.
  *
- * @param recordTtlMs the lifetime of the idempotency record, or 0 to keep it forever
- * @param digest identifies the request in that record, or is empty
+ * @param digest identifies the request in the idempotency record, or is empty
  * @param firstRead may have no keys
  */
 public record BeginOptions(
     TxnOptions attemptOptions,
     @Nullable Key idempotencyKey,
-    long recordTtlMs,
+    RecordLifetime lifetime,
     byte[] digest,
     TokenMessage.Read firstRead) {
   /** Returns whether the command itself takes locks. */
@@ -32,11 +31,7 @@ public record BeginOptions(
    */
   public BeginOptions withoutFirstRead() {
     return new BeginOptions(
-        attemptOptions,
-        idempotencyKey,
-        recordTtlMs,
-        digest,
-        new TokenMessage.Read(false, List.of()));
+        attemptOptions, idempotencyKey, lifetime, digest, new TokenMessage.Read(false, List.of()));
   }
 
   /** The attempt has {@code newAge}, unless it is read-only or inherits an age. */
@@ -47,7 +42,7 @@ public record BeginOptions(
     long inheritedAge = 0;
     int lockTimeoutMs = 0;
     int timeoutMs = 0;
-    long recordTtlMs = 0;
+    RecordLifetime lifetime = RecordLifetime.FOREVER;
     byte[] digest = IdempotencyRecord.NO_DIGEST;
     TokenMessage.Read firstRead = new TokenMessage.Read(false, List.of());
     while (arguments.hasNext()) {
@@ -55,7 +50,7 @@ public record BeginOptions(
       switch (option) {
         case "READONLY" -> readOnly = true;
         case "IDEMPOTENCY" -> idempotencyKey = arguments.readKey();
-        case "EX", "PX" -> recordTtlMs = arguments.readTtlMs(option);
+        case "EX", "PX", "EXAT", "PXAT" -> lifetime = lifetime.parseOption(option, arguments);
         case "DIGEST" -> digest = arguments.readDigest();
         case "LABEL" -> label = arguments.readText("label");
         case "LOCKTIMEOUT" -> lockTimeoutMs = arguments.readPositiveInt(option);
@@ -66,8 +61,8 @@ public record BeginOptions(
         default -> throw arguments.createUnexpectedArgumentError();
       }
     }
-    if (idempotencyKey == null && (recordTtlMs != 0 || digest.length > 0)) {
-      throw arguments.createError("EX, PX and DIGEST need IDEMPOTENCY");
+    if (idempotencyKey == null && (!lifetime.equals(RecordLifetime.FOREVER) || digest.length > 0)) {
+      throw arguments.createError("EX, PX, EXAT, PXAT and DIGEST need IDEMPOTENCY");
     }
     if (idempotencyKey != null && readOnly) {
       throw arguments.createError(
@@ -76,9 +71,16 @@ public record BeginOptions(
     long age = readOnly ? 0 : inheritedAge > 0 ? inheritedAge : newAge;
     return new BeginOptions(
         new TxnOptions(
-            readOnly, age, lockTimeoutMs, label, idempotencyKey != null, false, timeoutMs),
+            readOnly,
+            age,
+            lockTimeoutMs,
+            label,
+            idempotencyKey != null,
+            false,
+            timeoutMs,
+            lifetime.expiryTimestamp()),
         idempotencyKey,
-        recordTtlMs,
+        lifetime,
         digest,
         firstRead);
   }

@@ -37,7 +37,7 @@ public sealed interface Job {
   record Execute(
       ClientIdentity client,
       Key idempotencyKey,
-      long recordTtlMs,
+      RecordLifetime lifetime,
       int timeoutMs,
       List<Operation> operations)
       implements Job {}
@@ -47,7 +47,7 @@ public sealed interface Job {
    *
    * @param syntaxError if present, the reply; {@code step} is then a rollback. With a commit, it is
    *     the cause of a rollback that precedes the commit.
-   * @param recordKey the idempotency key that a commit also writes, if it is known
+   * @param recordKey the idempotency key that a commit or decline writes, if it is known
    */
   record Step(
       ClientIdentity client,

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** The syntax of the {@code TXN.} commands. */
 public final class TransactionCommandParser {
   private static final int DEFAULT_SCAN_COUNT = 100;
-  private static final Set<String> EXECUTE_OPTIONS = Set.of("EX", "PX", "TIMEOUT", "LABEL");
+  private static final Set<String> EXECUTE_OPTIONS =
+      Set.of("EX", "PX", "EXAT", "PXAT", "TIMEOUT", "LABEL");
   private static final Set<String> TOKENLESS_COMMANDS =
       Set.of("TXN.BEGIN", "TXN.EXEC", "TXN.OUTCOME");
   private static final String OVERVIEW =
@@ -42,7 +43,7 @@ public final class TransactionCommandParser {
           "TXN.GETFORUPDATE", "token key...",
           "TXN.SCAN", "token prefix cursor [COUNT n] [FROM key] [TO key] [REVERSE]",
           "TXN.COMMIT", "token [operation...]",
-          "TXN.DECLINE", "token",
+          "TXN.DECLINE", "token [reason]",
           "TXN.ROLLBACK", "token");
 
   private static final TokenMessage.Step ROLLBACK =
@@ -86,7 +87,7 @@ public final class TransactionCommandParser {
 
   private static Job parseExecute(ArgumentReader arguments, ClientIdentity client) {
     Key idempotencyKey = arguments.readKey();
-    long recordTtlMs = 0;
+    RecordLifetime lifetime = RecordLifetime.FOREVER;
     int timeoutMs = 0;
     String label = client.name();
     String keyword = arguments.readKeyword("operation");
@@ -94,7 +95,7 @@ public final class TransactionCommandParser {
       switch (keyword) {
         case "TIMEOUT" -> timeoutMs = arguments.readPositiveInt(keyword);
         case "LABEL" -> label = arguments.readText("label");
-        default -> recordTtlMs = arguments.readTtlMs(keyword);
+        default -> lifetime = lifetime.parseOption(keyword, arguments);
       }
     }
     List<Operation> operations = new ArrayList<>();
@@ -102,7 +103,7 @@ public final class TransactionCommandParser {
     return new Job.Execute(
         client.withName(label),
         idempotencyKey,
-        recordTtlMs,
+        lifetime,
         timeoutMs,
         appendOperations(arguments, operations));
   }
@@ -151,7 +152,8 @@ public final class TransactionCommandParser {
           case "TXN.COMMIT" ->
               new TokenMessage.Commit(
                   appendOperations(arguments, new ArrayList<>()), computeChecksum(command));
-          case "TXN.DECLINE" -> new TokenMessage.Decline();
+          case "TXN.DECLINE" ->
+              new TokenMessage.Decline(arguments.hasNext() ? arguments.readText("reason") : "");
           default -> ROLLBACK;
         };
     arguments.requireEnd();

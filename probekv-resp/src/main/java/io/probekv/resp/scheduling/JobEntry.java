@@ -10,6 +10,7 @@ import io.probekv.resp.codec.RespValue;
 import io.probekv.resp.command.DataCommand;
 import io.probekv.resp.command.Job;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -28,14 +29,11 @@ final class JobEntry {
   /** Its position among all commands of its connection. */
   long sequence;
 
-  /** How long back pressure may have kept the command in its socket. */
-  long unreadMs;
+  /** How long the command may have been in its socket, if {@link JobRunner#needsDating}. */
+  OptionalLong unreadMs = OptionalLong.empty();
 
-  /** How long it then waited in the read-ahead buffer. */
+  /** How long it waited in the read-ahead buffer. */
   long unparsedMs;
-
-  /** See {@link IdleGaps#getEarliestStartMs}. */
-  long earliestStartMs = IdleGaps.NO_DELAY;
 
   @Nullable RespValue reply;
   long replyBytes;

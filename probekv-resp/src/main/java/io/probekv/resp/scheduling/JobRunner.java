@@ -5,6 +5,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.protocol.peer.TxnToken;
+import io.probekv.protocol.retry.RecordDeadline;
 import io.probekv.resp.attempt.ClientIdentity;
 import io.probekv.resp.autocommit.AutocommitExecutor;
 import io.probekv.resp.autocommit.ExecuteCall;
@@ -71,21 +72,31 @@ final class JobRunner {
   }
 
   /**
-   * Returns {@code job} with the key of the record that it commits, if this loop owns its token.
+   * Returns whether {@code job} must commit within a window from its arrival. A server of cluster
+   * version 2 gives the record of its resend no more than the command's own TTL.
    */
+  boolean needsDating(Job job) {
+    return ((job instanceof Job.Execute execute && execute.lifetime().ttlMs() > 0)
+            || (job instanceof Job.Begin begin && begin.options().lifetime().ttlMs() > 0))
+        && service.attempts.mayHaveVersion2Servers();
+  }
+
+  /** Returns {@code job} with the key of the record that it writes, if this loop owns its token. */
   Job addRecordKey(Job job) {
-    return job instanceof Job.Step step && step.step() instanceof TokenMessage.Commit
+    return job instanceof Job.Step step && mayWriteRecord(step)
         ? step.withRecordKey(service.getTokenTable().findIdempotencyKey(step.token()))
         : job;
   }
 
-  /**
-   * Returns whether {@code job} is a commit whose record's key {@link #addRecordKey} cannot find.
-   */
+  /** Returns whether {@code job} may write a record whose key {@link #addRecordKey} cannot find. */
   boolean hasUnknownRecordKey(Job job) {
     return job instanceof Job.Step step
-        && step.step() instanceof TokenMessage.Commit
+        && mayWriteRecord(step)
         && !service.getTokenTable().hasTransaction(step.token());
+  }
+
+  private static boolean mayWriteRecord(Job.Step job) {
+    return job.step() instanceof TokenMessage.Commit || job.step() instanceof TokenMessage.Decline;
   }
 
   void startJob(JobEntry entry) {
@@ -106,6 +117,12 @@ final class JobRunner {
     } else if (entry.job instanceof Job.Scan scan) {
       createExecutor(entry, scan.client()).executeScan(scan.scan());
     } else if (entry.job instanceof Job.Begin begin) {
+      long windowMs =
+          entry.unreadMs.isEmpty()
+              ? Long.MAX_VALUE
+              : RecordDeadline.computeWindowMs(begin.options().lifetime().ttlMs(), 0)
+                  - entry.getQueuedMs(service.loop.getMonotonicMs())
+                  - entry.unreadMs.getAsLong();
       entry.token =
           service
               .getTokenRouter()
@@ -113,7 +130,7 @@ final class JobRunner {
                   connectionId,
                   begin.client(),
                   begin.options(),
-                  entry.getQueuedMs(service.loop.getMonotonicMs()) + entry.unreadMs,
+                  windowMs,
                   reply ->
                       onReply.accept(
                           entry, encodeBeginReply(Objects.requireNonNull(entry.token), reply)));
@@ -126,7 +143,7 @@ final class JobRunner {
               entry.unreadMs,
               callback);
       entry.lockWaitCheck = call::isQueuedForLock;
-      entry.retries = call.start(entry.earliestStartMs - service.loop.getMonotonicMs());
+      entry.retries = call.start();
       entry.cancelTask = entry.retries::cancel;
     } else {
       startStep((Job.Step) entry.job, callback);

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * Decides when each job of one connection starts, and writes the replies in command order.
@@ -93,7 +94,6 @@ public final class JobScheduler {
   private final CommandQuota quota;
   private final CommandMetrics metrics;
   private final StallMonitor stallMonitor;
-  private final IdleGaps idleGaps;
   private final PlainWriteMonitor plainWrites;
 
   /** Every entry whose reply is not yet written, in command order. */
@@ -118,7 +118,7 @@ public final class JobScheduler {
   /** Likewise for the commits that may write a record which is in none of {@link #keyQueues}. */
   private final LongLinkedOpenHashSet unfinishedRemoteCommits = new LongLinkedOpenHashSet(0);
 
-  private boolean hasExpiringRecords;
+  private boolean hasDatedCommands;
   private long entryCount;
   private int runningPlainCount;
   private long heldReplyBytes;
@@ -128,7 +128,6 @@ public final class JobScheduler {
   public JobScheduler(RespService service, long connectionId, Output output) {
     this.loop = service.loop;
     this.output = output;
-    this.idleGaps = new IdleGaps(loop.getMonotonicMs());
     this.metrics = service.metrics;
     this.runner = new JobRunner(service, connectionId, this::completeJob, this::splitBatch);
     this.readWindow = new ReadWindow(service.replyBudget, this::advance);
@@ -140,8 +139,8 @@ public final class JobScheduler {
   }
 
   /** Returns whether any command has had a record TTL, so that its time of arrival mattered. */
-  public boolean hasExpiringRecords() {
-    return hasExpiringRecords;
+  public boolean hasDatedCommands() {
+    return hasDatedCommands;
   }
 
   /** Adds a job, which starts in a later {@link #advance}. */
@@ -161,14 +160,10 @@ public final class JobScheduler {
         new JobEntry(runner.addRecordKey(job), sizeBytes, resp3, loop.getMonotonicMicros());
     entry.sequence = entryCount++;
     entry.unparsedMs = output.getUnparsedMs();
-    entry.unreadMs = output.getInputAgeMs() - entry.unparsedMs;
-    idleGaps.recordCommand(loop.getMonotonicMs());
-    if (job instanceof Job.Execute execute) {
-      entry.earliestStartMs = idleGaps.getEarliestStartMs(execute.recordTtlMs());
+    if (runner.needsDating(job)) {
+      entry.unreadMs = OptionalLong.of(output.getInputAgeMs() - entry.unparsedMs);
+      hasDatedCommands = true;
     }
-    hasExpiringRecords |=
-        (job instanceof Job.Execute execute && execute.recordTtlMs() > 0)
-            || (job instanceof Job.Begin begin && begin.options().recordTtlMs() > 0);
     if (entry.isTokenScan()) {
       unfinishedScans.add(entry.sequence);
     } else if (runner.hasUnknownRecordKey(job)) {

@@ -138,11 +138,12 @@ final class KeyQueues {
     } else if (job instanceof Job.Execute execute) {
       visitor.visitKey(execute.idempotencyKey(), false);
       operations = execute.operations();
-    } else if (job instanceof Job.Step step && step.step() instanceof TokenMessage.Commit commit) {
+    } else if (job instanceof Job.Step step) {
       if (step.recordKey() != null) {
         visitor.visitKey(step.recordKey(), false);
       }
-      operations = commit.operations();
+      operations =
+          step.step() instanceof TokenMessage.Commit commit ? commit.operations() : operations;
     }
     for (Operation operation : operations) {
       visitor.visitKey(

@@ -146,7 +146,7 @@ public final class TokenRouter {
       long connectionId,
       ClientIdentity client,
       BeginOptions options,
-      long commandAgeMs,
+      long windowMs,
       Consumer<Reply> callback) {
     if (!secrets.hasRemaining()) {
       secureRandom.nextBytes(secrets.clear().array());
@@ -158,7 +158,7 @@ public final class TokenRouter {
             options.attemptOptions().age(),
             secrets.getLong(),
             secrets.getLong());
-    table.beginTransaction(connectionId, client, token, options, commandAgeMs, callback);
+    table.beginTransaction(connectionId, client, token, options, windowMs, callback);
     return token;
   }
 

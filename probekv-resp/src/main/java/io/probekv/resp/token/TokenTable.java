@@ -54,18 +54,19 @@ public final class TokenTable {
       ClientIdentity client,
       TxnToken token,
       BeginOptions options,
-      long commandAgeMs,
+      long windowMs,
       Consumer<Reply> callback) {
     TokenTransaction transaction =
         new TokenTransaction(
-            attempts.createAttempt(client),
+            () -> attempts.createAttempt(client),
             loop,
             client.user(),
             options,
+            windowMs,
             outcome -> recordOutcome(token, outcome));
     transactions.put(token, transaction);
     attachTransaction(transaction, connectionId);
-    transaction.begin(options.firstRead(), commandAgeMs, callback);
+    transaction.begin(options.firstRead(), callback);
   }
 
   /** Runs {@code step}. {@code callback} runs once, possibly inside this call. */

@@ -5,24 +5,26 @@ import static io.probekv.resp.attempt.CoordinatorAccess.HANDLE;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.MemoryBudget;
 import io.probekv.core.runtime.Loop;
+import io.probekv.core.txn.idempotency.IdempotentAttempt;
+import io.probekv.core.txn.idempotency.RecordTerms;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.RequestException;
-import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteBuffer;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.TokenMessage;
-import io.probekv.protocol.retry.RecordDeadline;
 import io.probekv.resp.attempt.CoordinatorAccess;
 import io.probekv.resp.command.BeginOptions;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,78 +37,86 @@ import org.jspecify.annotations.Nullable;
 final class TokenTransaction {
   private record Call(TokenMessage.Step step, Consumer<Reply> callback, long chargedBytes) {}
 
+  private static final String DEFAULT_DECLINE_REASON = "the request was declined";
+
   final String user;
 
   /** The connection that carried the latest command. */
   long connectionId;
 
-  private final CoordinatorAccess coordinator;
+  private final Supplier<CoordinatorAccess> createAttempt;
   private final Loop loop;
   private final long beginMs;
   private final MemoryBudget memory;
   private final BeginOptions options;
   private final Consumer<TokenOutcome> onEnd;
 
+  /** Null without an idempotency key. */
+  private final @Nullable IdempotentAttempt idempotentAttempt;
+
   /** The first call is running. */
   private final ArrayDeque<Call> calls = new ArrayDeque<>(2);
 
+  private CoordinatorAccess coordinator;
   private Reply.@Nullable Failure rollbackCause;
-  private @Nullable WriteBuffer sentBuffer;
   private @Nullable TokenScans scans;
 
+  /** If it finds no idempotency record within {@code windowMs}, it gets no token. */
   TokenTransaction(
-      CoordinatorAccess coordinator,
+      Supplier<CoordinatorAccess> createAttempt,
       Loop loop,
       String user,
       BeginOptions options,
+      long windowMs,
       Consumer<TokenOutcome> onEnd) {
-    this.coordinator = coordinator;
+    this.createAttempt = createAttempt;
+    coordinator = createAttempt.get();
     this.user = user;
     this.loop = loop;
     beginMs = loop.getMonotonicMs();
     memory = loop.getMemory();
     this.options = options.withoutFirstRead();
     this.onEnd = onEnd;
+    Key key = options.idempotencyKey();
+    idempotentAttempt =
+        key == null
+            ? null
+            : new IdempotentAttempt(
+                loop,
+                new RecordHost(windowMs),
+                HANDLE,
+                options.attemptOptions(),
+                new RecordTerms(
+                    key,
+                    options.digest(),
+                    IdempotencyRecord.NO_DIGEST,
+                    options.lifetime().computeStoredTtlMs(),
+                    0,
+                    Reply.Failure.of(
+                        ErrorCode.DUPLICATE, "idempotency key " + key + " has already committed")));
   }
 
   /** Checks the idempotency key, and answers with the values of the first read. */
-  void begin(TokenMessage.Read read, long commandAgeMs, Consumer<Reply> callback) {
+  void begin(TokenMessage.Read read, Consumer<Reply> callback) {
     calls.add(new Call(read, callback, 0));
-    Key idempotencyKey = options.idempotencyKey();
-    if (idempotencyKey == null) {
+    if (idempotentAttempt == null) {
       sendRead(options.attemptOptions(), read);
       return;
     }
-    List<Key> lockedKeys = new ArrayList<>(read.exclusive() ? read.keys() : List.of());
-    int recordIndex = lockedKeys.size();
-    lockedKeys.add(idempotencyKey);
-    coordinator.requireCurrentValue(idempotencyKey);
-    sendRequest(
-        new TxnRequest.Read(HANDLE, options.attemptOptions(), true, lockedKeys),
-        reply -> {
-          TxnReply.Values result = (TxnReply.Values) reply;
-          byte[] record = result.values().get(recordIndex);
-          if (record != null) {
-            Reply.Failure failure =
-                describeRecord(idempotencyKey, record, result.getKind(recordIndex));
-            validateReads(() -> fail(failure));
-          } else if (isPastRecordDeadline(commandAgeMs)) {
-            fail(Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, IdempotencyRecord.MAY_HAVE_EXPIRED));
-          } else if (recordIndex < read.keys().size()) {
+    List<Key> lockedKeys = read.exclusive() ? read.keys() : List.of();
+    coordinator.requireCurrentValue(Objects.requireNonNull(options.idempotencyKey()));
+    idempotentAttempt.lockRecord(
+        options.attemptOptions(),
+        lockedKeys,
+        values -> {
+          if (lockedKeys.size() < read.keys().size()) {
             sendRead(null, read);
           } else {
             completeCall(
                 new TxnReply.Values(
-                    result.values().subList(0, recordIndex), 0, false, result.kinds()));
+                    values.values().subList(0, lockedKeys.size()), 0, false, values.kinds()));
           }
         });
-  }
-
-  /** Returns whether another copy's record may have expired while the first read waited. */
-  private boolean isPastRecordDeadline(long commandAgeMs) {
-    return options.recordTtlMs() > 0
-        && commandAgeMs + loop.readMonotonicMicros() / 1000 - beginMs
-            >= RecordDeadline.computeWindowMs(options.recordTtlMs(), 0);
   }
 
   void submitStep(TokenMessage.Step step, Consumer<Reply> callback) {
@@ -197,8 +207,12 @@ final class TokenTransaction {
       sendScan(scan);
     } else if (step instanceof TokenMessage.Commit commit) {
       sendCommit(commit);
+    } else if (idempotentAttempt == null) {
+      validateReads(this::succeed);
     } else {
-      validateReads(() -> end(new TokenOutcome(user, null, TokenOutcome.NOT_COMMITTED)));
+      String reason = ((TokenMessage.Decline) step).reason();
+      idempotentAttempt.storeDecline(
+          reason.isEmpty() ? DEFAULT_DECLINE_REASON : reason, TokenOutcome.OK);
     }
   }
 
@@ -218,26 +232,27 @@ final class TokenTransaction {
   }
 
   private void sendCommit(TokenMessage.Commit commit) {
+    Key key = options.idempotencyKey();
     WriteBuffer buffer = new WriteBuffer();
     try {
-      commit.operations().forEach(buffer::append);
-      Key key = options.idempotencyKey();
-      if (key != null) {
-        if (buffer.hasWrite(key)) {
-          throw new RequestException(
-              ErrorCode.ERR, "a transaction cannot write its idempotency key " + key);
-        }
-        buffer.append(
-            IdempotencyRecord.ofCommit(options.digest()).toWrite(key, options.recordTtlMs()));
+      if (idempotentAttempt == null) {
+        commit.operations().forEach(buffer::append);
+      } else if (commit.operations().stream()
+          .anyMatch(operation -> operation instanceof Write && operation.key().equals(key))) {
+        throw new RequestException(
+            ErrorCode.ERR, "a transaction cannot write its idempotency key " + key);
+      } else {
+        idempotentAttempt.commitOperations(commit.operations(), /* isRecordLocked= */ true);
+        return;
       }
     } catch (RequestException e) {
       validateReads(() -> fail(Reply.Failure.of(e.getCode(), e.getMessage())));
       return;
     }
-    sentBuffer = buffer;
-    sendRequest(
-        new TxnRequest.Commit(HANDLE, null, buffer.getWrites(), buffer.getConditions()),
-        reply -> end(new TokenOutcome(user, null, commit.checksum())));
+    TxnRequest request =
+        new TxnRequest.Commit(HANDLE, null, buffer.getWrites(), buffer.getConditions());
+    coordinator.sendRequest(
+        request, reply -> handleReply(request, reply.restoreOperation(buffer), ok -> succeed()));
   }
 
   /** Ends the attempt without writes. A deposed leader's values fail here. */
@@ -250,15 +265,32 @@ final class TokenTransaction {
   }
 
   private void handleReply(TxnRequest request, Reply reply, Consumer<Reply> onSuccess) {
-    if ((sentBuffer == null ? reply : reply.restoreOperation(sentBuffer))
-        instanceof Reply.Failure failure) {
-      boolean isUnknown = failure.code() == ErrorCode.OUTCOME_UNKNOWN;
-      fail(rollbackCause == null || isUnknown ? failure : rollbackCause);
+    if (reply instanceof Reply.Failure failure) {
+      reportFailure(failure);
     } else if (rollbackCause == null || request instanceof TxnRequest.Commit) {
       onSuccess.accept(reply);
     } else {
       fail(rollbackCause);
     }
+  }
+
+  private void reportFailure(Reply.Failure failure) {
+    if (failure.isLateRefusal()) {
+      // A retry would be refused too, and another copy's record may be gone.
+      fail(Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, failure.message()));
+    } else {
+      boolean isUnknown = failure.code() == ErrorCode.OUTCOME_UNKNOWN;
+      fail(rollbackCause == null || isUnknown ? failure : rollbackCause);
+    }
+  }
+
+  /** Ends the transaction with the success of its running commit or decline. */
+  private void succeed() {
+    long checksum =
+        calls.element().step() instanceof TokenMessage.Commit commit
+            ? commit.checksum()
+            : TokenOutcome.NOT_COMMITTED;
+    end(new TokenOutcome(user, null, checksum));
   }
 
   private void completeCall(Reply reply) {
@@ -282,17 +314,43 @@ final class TokenTransaction {
     calls.forEach(call -> call.callback().accept(outcome.answerStep(call.step())));
   }
 
-  private Reply.Failure describeRecord(Key key, byte[] value, ValueKind kind) {
-    try {
-      IdempotencyRecord record = IdempotencyRecord.decodeRecord(key, value, kind, options.digest());
-      return record.type() == IdempotencyRecord.ResultType.CONDITION_FAILED
-          ? Reply.Failure.of(
-              ErrorCode.IDEMPOTENCY_MISMATCH,
-              "idempotency key " + key + " holds a declined TXN.EXEC")
-          : Reply.Failure.of(
-              ErrorCode.DUPLICATE, "idempotency key " + key + " has already committed");
-    } catch (RequestException e) {
-      return Reply.Failure.of(e.getCode(), e.getMessage());
+  private final class RecordHost implements IdempotentAttempt.Host {
+    private final long windowMs;
+
+    RecordHost(long windowMs) {
+      this.windowMs = windowMs;
+    }
+
+    @Override
+    public void sendRequest(TxnRequest request, Consumer<Reply> callback) {
+      if (request instanceof TxnRequest.Commit) {
+        coordinator.sendRequest(request, callback);
+      } else if (rollbackCause == null) {
+        if (calls.element().step() instanceof TokenMessage.Commit) {
+          // The commit was declined, and this read begins the transaction that stores that.
+          coordinator = createAttempt.get();
+        }
+        TokenTransaction.this.sendRequest(request, callback);
+      } else {
+        fail(rollbackCause);
+      }
+    }
+
+    @Override
+    public boolean isPastWindow() {
+      return loop.readMonotonicMicros() / 1000 - beginMs >= windowMs;
+    }
+
+    @Override
+    public void reportResult(Reply result) {
+      if (!(result instanceof Reply.Failure failure)) {
+        succeed();
+      } else if (failure.code() == ErrorCode.CONDITION_FAILED) {
+        // The decline is stored, even if a rollback has arrived meanwhile.
+        fail(failure);
+      } else {
+        reportFailure(failure);
+      }
     }
   }
 }

@@ -6,6 +6,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Operation;
 import io.probekv.protocol.Write;
 import io.probekv.resp.command.Job;
+import io.probekv.resp.command.RecordLifetime;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -46,7 +47,11 @@ class KeyQueuesTest {
       long floor = random.nextInt(4) == 0 ? 0 : Write.NO_FLOOR;
       operations.add(new Write.Add(Key.of("key" + random.nextInt(4)), 1, floor));
     }
-    return new JobEntry(new Job.Execute(null, Key.of("id" + index), 0, 0, operations), 0, false, 0);
+    return new JobEntry(
+        new Job.Execute(null, Key.of("id" + index), new RecordLifetime(0, 0), 0, operations),
+        0,
+        false,
+        0);
   }
 
   private static boolean hasConflict(JobEntry first, JobEntry second) {

@@ -22,6 +22,7 @@ import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.MalformedMessageException;
+import io.probekv.protocol.wire.UnsupportedVersionException;
 import io.probekv.protocol.wire.WireReader;
 import io.probekv.protocol.wire.WireWriter;
 import io.probekv.server.loop.FatalErrors;
@@ -185,6 +186,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     try {
       requestId = input.readVarLong();
       request = Request.CODEC.read(input, context.getRequestVersion());
+    } catch (UnsupportedVersionException e) {
+      // Its envelope has been consumed, so the connection's other requests can go on.
+      sendReply(requestId, Reply.Failure.of(ErrorCode.ERR, String.valueOf(e.getMessage())));
+      return;
     } catch (MalformedMessageException e) {
       if (input.hasExceededElementLimit()) {
         // FrameWriter ends a frame after a request of this size.
@@ -241,8 +246,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       }
       if (session == null) {
         sendReply(requestId, Coordinator.NOT_STARTED);
-      } else if (request instanceof TxnRequest.Execute execute) {
-        session.startExecution(requestId, execute, context.getUnreadMs());
       } else {
         session.handleRequest(requestId, txnRequest);
       }

@@ -1,6 +1,5 @@
 package io.probekv.server.net;
 
-import io.probekv.core.runtime.PauseMonitor;
 import io.probekv.core.txn.Coordinator;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.FailureReason;
@@ -22,8 +21,7 @@ public final class LoopContext {
       int serverId,
       IntSupplier clusterVersion,
       Coordinator coordinator,
-      PeerTransport transport,
-      PauseMonitor pauses) {}
+      PeerTransport transport) {}
 
   /**
    * Answers requests that belong to no transaction. It is called, and replies, on the context's
@@ -65,12 +63,6 @@ public final class LoopContext {
   /** Returns null until the loop's state machines run. Any thread may call it. */
   public @Nullable Member findMember() {
     return member;
-  }
-
-  /** Returns for how long a pause of the loop may have delayed the input that it reads now. */
-  public long getUnreadMs() {
-    Member current = member;
-    return current == null ? 0 : current.pauses().getUnreadMs();
   }
 
   public @Nullable Coordinator findCoordinator() {

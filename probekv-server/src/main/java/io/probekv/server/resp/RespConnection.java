@@ -15,9 +15,9 @@ import io.probekv.resp.codec.RespCommand;
 import io.probekv.resp.codec.RespParser;
 import io.probekv.resp.codec.RespValue;
 import io.probekv.resp.command.ConnectionCommands;
-import io.probekv.resp.scheduling.InputBacklog;
 import io.probekv.resp.scheduling.JobScheduler;
 import io.probekv.resp.scheduling.RespService;
+import io.probekv.resp.version2.InputBacklog;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.net.ChannelErrors;
 import io.probekv.server.net.LoopContext;
@@ -220,7 +220,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** Only a read tells when input arrived. What stays in the socket must count as old. */
   private boolean mayReadAhead() {
-    return scheduler.hasExpiringRecords()
+    return scheduler.hasDatedCommands()
         && unparsedBytes < MAX_READ_AHEAD_BYTES
         && context.getBufferBudget().hasRoomForPage();
   }

@@ -10,26 +10,38 @@ import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.SimProcess;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.batch.Coverage;
 import io.probekv.sim.client.SimClusterClients;
 import io.probekv.sim.cluster.SimCluster;
+import io.probekv.sim.cluster.SimServer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Idempotent payments of the production client with short record TTLs, behind lock holders and
- * paused coordinators. Each must apply at most once, and as each of its copies reports.
+ * Idempotent payments of the production client with short record lifetimes, behind lock holders and
+ * paused coordinators. Each must apply at most once, and as each of its copies reports. Copies with
+ * an expiry also start after it, and the cause of a decline ends between the copies.
  */
 public final class RepeatLoad {
   private static final long MIN_REPEATED_TTL_MS = 5_000;
+  private static final long MAX_REPEAT_DELAY_MS = 9_000;
   private static final String OK = "OK";
 
+  /** It has {@code ttlMs} only if {@code expiry} is null. */
   private record Payment(
-      String id, long ttlMs, long floor, boolean isExecute, List<CompletableFuture<?>> copies) {
+      String id,
+      long ttlMs,
+      @Nullable Instant expiry,
+      long floor,
+      boolean isExecute,
+      List<CompletableFuture<?>> copies) {
     String getSource() {
       return "{" + id + "}:source";
     }
@@ -44,6 +56,7 @@ public final class RepeatLoad {
   private final SimClusterClients clients;
   private final ProbeKvClient client;
   private final List<Payment> payments = new ArrayList<>();
+  private final boolean hasExpiries;
   private boolean isStopped;
 
   public RepeatLoad(SimCluster cluster) {
@@ -51,6 +64,9 @@ public final class RepeatLoad {
     simulator = cluster.getSimulator();
     clients = new SimClusterClients(cluster);
     client = clients.createClient(cluster.getMap());
+    hasExpiries =
+        cluster.getServers().stream()
+            .allMatch(server -> server.getSavedClusterVersion() >= ClusterVersions.THIRD);
     startPayment();
     simulator.scheduleMs(2_000, this::pauseCoordinator);
   }
@@ -81,7 +97,9 @@ public final class RepeatLoad {
           appliedCount = Math.min(1, values.get(1));
         }
         assertThat(values)
-            .as("%s with a record TTL of %d ms got %s", payment.id(), payment.ttlMs(), results)
+            .as(
+                "%s with TTL %d ms or expiry %s got %s",
+                payment.id(), payment.ttlMs(), payment.expiry(), results)
             .containsExactly(-appliedCount, appliedCount);
         coverage.addCount("repeated payments " + result + ", applied " + appliedCount, 1);
       }
@@ -107,6 +125,7 @@ public final class RepeatLoad {
         new Payment(
             "repeat" + payments.size(),
             ttlMs,
+            drawExpiry(ttlMs),
             simulator.drawElement(List.of(0, -1, -10, -10)),
             simulator.drawBoolean(0.7),
             new ArrayList<>());
@@ -117,6 +136,10 @@ public final class RepeatLoad {
       simulator.scheduleMs(simulator.getRandom().nextLong(4_000), holder::close);
     }
     simulator.scheduleMs(10, () -> startCopy(payment));
+    while (payment.expiry() != null && simulator.drawBoolean(0.6)) {
+      simulator.scheduleMs(
+          simulator.getRandom().nextLong(MAX_REPEAT_DELAY_MS), () -> startCopy(payment));
+    }
     while ((ttlMs == 0 || ttlMs >= MIN_REPEATED_TTL_MS) && simulator.drawBoolean(0.5)) {
       long delayMs = simulator.getRandom().nextLong(Math.max(MIN_REPEATED_TTL_MS, ttlMs) / 2);
       simulator.scheduleMs(delayMs, () -> startCopy(payment));
@@ -124,10 +147,21 @@ public final class RepeatLoad {
     simulator.scheduleMs(simulator.getRandom().nextLong(200), this::startPayment);
   }
 
+  /** It follows any one server's wall clock, however wrong. */
+  private @Nullable Instant drawExpiry(long ttlMs) {
+    SimServer server = simulator.drawElement(cluster.getServers());
+    return ttlMs > 0 && hasExpiries && server.isRunning() && simulator.drawBoolean(0.5)
+        ? Instant.ofEpochMilli(server.getProcess().getLoop(0).getWallClockMicros() / 1000 + ttlMs)
+        : null;
+  }
+
   private void startCopy(Payment payment) {
+    Instant expiry = payment.expiry();
+    boolean isFirstCopy = payment.copies().isEmpty();
     TransactionOptions options =
-        TransactionOptions.DEFAULT
-            .withRecordTtl(Duration.ofMillis(payment.ttlMs()))
+        (expiry == null
+                ? TransactionOptions.DEFAULT.withRecordTtl(Duration.ofMillis(payment.ttlMs()))
+                : TransactionOptions.DEFAULT.withRecordExpiry(expiry))
             .withTimeout(Duration.ofMillis(simulator.drawElement(List.of(0, 0, 300, 3_000))));
     String key = "{" + payment.id() + "}:record";
     Operations transfer =
@@ -141,7 +175,10 @@ public final class RepeatLoad {
                     key,
                     options,
                     transaction -> {
-                      transaction.add(payment.getSource(), -1, payment.floor());
+                      if (isFirstCopy && payment.floor() == -1) {
+                        transaction.decline("the first copy is declined");
+                      }
+                      transaction.add(payment.getSource(), -1, isFirstCopy ? payment.floor() : -10);
                       transaction.add(payment.getTarget(), 1);
                       return CompletableFuture.completedFuture(true);
                     }));

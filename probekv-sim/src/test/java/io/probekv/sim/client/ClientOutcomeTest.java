@@ -7,7 +7,9 @@ import io.probekv.client.Operations;
 import io.probekv.client.ProbeKvException;
 import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.Decimals;
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Outcome;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.PlacementMessage;
@@ -15,9 +17,11 @@ import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.SimProcess;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -79,6 +83,96 @@ class ClientOutcomeTest extends SimClientFixture {
 
     assertThat(awaitOutcome(call)).isIn(ttlMs < 5_000 ? List.of("OK", UNKNOWN) : List.of("OK"));
     assertThat(readDebitCount()).isBetween(call.isCompletedExceptionally() ? 0L : 1L, 1L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void repeatHasTheOutcomeUntilTheExpiryAndNoneAfterIt(Method method) {
+    long nowMicros = cluster.getLeader(1).getProcess().getLoop(0).getWallClockMicros();
+    TransactionOptions options =
+        TransactionOptions.DEFAULT.withRecordExpiry(Instant.ofEpochMilli(nowMicros / 1000 + 5_000));
+    assertThat(awaitOutcome(startDebit(method, options))).isEqualTo("OK");
+    simulator.runForMs(4_900);
+    assertThat(awaitOutcome(startDebit(method, options))).isEqualTo("OK");
+    simulator.runForMs(800);
+    assertThat(awaitResult(client.getOutcomeAsync(PAYMENT_ID))).isNull();
+    long startMs = simulator.getNowMs();
+
+    assertThat(awaitOutcome(startDebit(method, options))).isEqualTo(UNKNOWN);
+    assertThat(simulator.getNowMs() - startMs).isLessThan(50);
+    assertThat(readDebitCount()).isEqualTo(1);
+  }
+
+  enum DeclineCause {
+    FLOOR,
+    FUNCTION,
+    BUFFERED_WRITE
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void declineOfRunIdempotentIsFinalAfterItsCauseIsGone(DeclineCause cause) {
+    TransactionOptions options = withTtl(60_000).withMaxAttempts(1);
+    AtomicInteger runCount = new AtomicInteger();
+    CompletableFuture<?> first = startDecline(cause, options, runCount);
+    assertThat(awaitOutcome(first)).isEqualTo("CONDITION_FAILED");
+    assertThat(awaitResult(client.getOutcomeAsync(PAYMENT_ID))).isEqualTo(Outcome.DECLINED);
+
+    CompletableFuture<?> repeat = startDebit(Method.RUN_IDEMPOTENT, options);
+
+    assertThat(awaitOutcome(repeat)).isEqualTo("CONDITION_FAILED");
+    assertThat(repeat.handle((result, error) -> error.getMessage()).join())
+        .isEqualTo(first.handle((result, error) -> error.getMessage()).join());
+    assertThat(runCount).hasValue(1);
+    assertThat(readDebitCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void declineThatCannotBeStoredIsNotReported(DeclineCause cause) {
+    cluster
+        .getNetwork()
+        .addFilter(
+            envelope ->
+                !(envelope.message() instanceof ShardMessage.Prepare prepare
+                    && prepare.writes().size() == 1));
+    TransactionOptions options = TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(2));
+
+    assertThat(awaitOutcome(startDecline(cause, options, new AtomicInteger()))).isEqualTo(UNKNOWN);
+  }
+
+  @Test
+  void declineThatLosesARaceWithAnotherCopyReturnsItsResult() {
+    CompletableFuture<Boolean> decision = new CompletableFuture<>();
+    CompletableFuture<Boolean> first =
+        client.runIdempotentAsync(PAYMENT_ID, transaction -> decision);
+    simulator.runForMs(50);
+    CompletableFuture<?> second = startDebit(Method.RUN_IDEMPOTENT, TransactionOptions.DEFAULT);
+    simulator.runForMs(50);
+
+    decision.completeExceptionally(new ProbeKvException(ErrorCode.CONDITION_FAILED, "no funds"));
+
+    assertThat(awaitOutcome(second)).isEqualTo("OK");
+    assertThat(awaitResult(first)).isTrue();
+    assertThat(readDebitCount()).isEqualTo(1);
+  }
+
+  private CompletableFuture<?> startDecline(
+      DeclineCause cause, TransactionOptions options, AtomicInteger runCount) {
+    return client.runIdempotentAsync(
+        PAYMENT_ID,
+        options,
+        transaction -> {
+          runCount.incrementAndGet();
+          if (cause == DeclineCause.BUFFERED_WRITE) {
+            transaction.putLong(BALANCE, 0);
+          }
+          transaction.add(BALANCE, -1, cause == DeclineCause.FUNCTION ? -1 : 0);
+          if (cause == DeclineCause.FUNCTION) {
+            transaction.decline("the account is frozen");
+          }
+          return CompletableFuture.completedFuture(true);
+        });
   }
 
   @Test

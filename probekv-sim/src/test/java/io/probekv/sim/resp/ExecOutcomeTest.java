@@ -59,30 +59,81 @@ class ExecOutcomeTest {
 
   @ParameterizedTest
   @CsvSource({"5000, 6000", "1000, 1200"})
-  void commandThatTheNetworkDelayedIsDroppedIfItsConnectionCloses(long ttlMs, long delayMs) {
+  void commandThatTheNetworkDelayedBeyondItsTtlGetsItsOutcome(long ttlMs, long delayMs) {
     String command = "TXN.EXEC id PX " + ttlMs + " ADD a 1";
     assertThat(other.runCommand(command)).isEqualTo("+OK");
     resp.simulator.runForMs(delayMs);
 
-    var unused = client.sendCommand(command);
-    resp.simulator.runForMs(100);
-    client.close();
-    resp.simulator.runForMs(1_000);
-
+    assertThat(Long.parseLong(other.runCommand("PTTL id").substring(1)))
+        .isBetween(3_599_000 - delayMs, 3_600_000L);
+    assertThat(client.runCommand(command)).isEqualTo("+OK");
     assertThat(other.runCommand("GET a")).isEqualTo("1");
   }
 
   @ParameterizedTest
-  @CsvSource({"EX 5, 300", "EX 5 TIMEOUT 40, 40", "EX 60, 20", "LABEL none, 20"})
-  void onlyTheFirstCommandAfterAnIdleWindowIsDelayed(String options, long maxDurationMs) {
+  @CsvSource({"4900, +OK, COMMITTED", "6000, -OUTCOME_UNKNOWN, nil"})
+  void commandThatTheNetworkDelayedDoesNotApplyAfterItsExpiry(
+      long delayMs, String expectedReply, String expectedRecord) {
+    String command = "TXN.EXEC id " + resp.formatExpiry(5_000) + " ADD a 1";
+    assertThat(other.runCommand(command)).isEqualTo("+OK");
+    resp.simulator.runForMs(delayMs);
+    long startMs = resp.simulator.getNowMs();
+
+    assertThat(client.runCommand(command)).startsWith(expectedReply);
+    assertThat(resp.simulator.getNowMs() - startMs).isLessThan(50);
+    assertThat(other.runCommand("MGET id a")).isEqualTo("[" + expectedRecord + ", 1]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TXN.COMMIT %s ADD a 1", "TXN.COMMIT %s ADDMIN a -1 0", "TXN.DECLINE %s"})
+  void tokenHasNoOutcomeAfterItsExpiry(String end) {
+    String options = "IDEMPOTENCY id " + resp.formatExpiry(1_000);
+    String token = client.beginTransaction(options);
+    resp.simulator.runForMs(1_100);
+
+    assertThat(client.runCommand(end.formatted(token))).startsWith(UNKNOWN);
+    assertThat(client.runCommand("TXN.BEGIN " + options)).startsWith(UNKNOWN);
+    assertThat(other.runCommand("MGET id a")).isEqualTo("[nil, nil]");
+  }
+
+  @Test
+  void repeatWithALaterExpiryExtendsTheRecord() {
+    String command = "TXN.EXEC id %s ADD a 1";
+    assertThat(client.runCommand(command.formatted(resp.formatExpiry(1_000)))).isEqualTo("+OK");
+    String repeat = command.formatted(resp.formatExpiry(9_000));
+    assertThat(client.runCommand(repeat)).isEqualTo("+OK");
+    resp.simulator.runForMs(8_000);
+
+    assertThat(client.runCommand(repeat)).isEqualTo("+OK");
+    assertThat(other.runCommand("GET a")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"EXAT 0", "PXAT -1", "EXAT 1800000000000", "EX 5 EXAT 5", "PXAT 5 PX 5", "EXAT x"})
+  void invalidExpiryIsRefused(String options) {
+    assertThat(client.runCommand("TXN.EXEC id " + options + " ADD a 1")).startsWith("-ERR");
+    assertThat(client.runCommand("TXN.BEGIN IDEMPOTENCY id " + options)).startsWith("-ERR");
+  }
+
+  @Test
+  void expiryInSecondsCountsInTheTimeThatTheServerReports() {
+    long seconds = Long.parseLong(client.runCommand("TIME").split("[\\[,]", -1)[1]);
+
+    assertThat(client.runCommand("TXN.EXEC past EXAT " + seconds + " ADD a 1")).startsWith(UNKNOWN);
+    assertThat(client.runCommand("TXN.EXEC id EXAT " + (seconds + 60) + " ADD a 1"))
+        .isEqualTo("+OK");
+    assertThat(client.runCommand("TTL id")).isIn(":59", ":60", ":61");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"EX 5", "EX 5 TIMEOUT 40", "EX 60", "LABEL none"})
+  void commandAfterAnIdleTimeIsNotDelayed(String options) {
     resp.simulator.runForMs(6_000);
     long startMs = resp.simulator.getNowMs();
-    assertThat(client.runCommand("TXN.EXEC first " + options + " ADD a 1")).isEqualTo("+OK");
-    long secondStartMs = resp.simulator.getNowMs();
-    assertThat(client.runCommand("TXN.EXEC second " + options + " ADD a 1")).isEqualTo("+OK");
 
-    assertThat(secondStartMs - startMs).isLessThan(maxDurationMs);
-    assertThat(resp.simulator.getNowMs() - secondStartMs).isLessThan(20);
+    assertThat(client.runCommand("TXN.EXEC first " + options + " ADD a 1")).isEqualTo("+OK");
+    assertThat(resp.simulator.getNowMs() - startMs).isLessThan(20);
   }
 
   @Test
@@ -167,9 +218,11 @@ class ExecOutcomeTest {
     assertThat(resp.simulator.getNowMs() - startMs).isLessThanOrEqualTo(timeoutMs + 300);
   }
 
-  @Test
-  void beginThatWaitsUntilTheRecordHasExpiredGetsNoToken() {
-    String options = "IDEMPOTENCY " + resp.cluster.findKey(1, "id") + " EX 5";
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void beginThatWaitsBeyondTheLifetimeOfTheRecordGetsNoToken(boolean hasExpiry) {
+    String lifetime = hasExpiry ? resp.formatExpiry(5_000) : "EX 5";
+    String options = "IDEMPOTENCY " + resp.cluster.findKey(1, "id") + " " + lifetime;
     String merchant = resp.cluster.findKey(2, "merchant").toString();
     Client holder = resp.connect(3, 0);
     String holderToken = holder.beginTransaction("GETFORUPDATE " + merchant);
@@ -181,7 +234,8 @@ class ExecOutcomeTest {
 
     holder.runCommand("TXN.ROLLBACK " + holderToken);
 
-    assertThat(resp.awaitReply(first)).isEqualTo("+OK");
-    assertThat(resp.awaitReply(repeat)).startsWith(UNKNOWN);
+    assertThat(resp.awaitReply(first)).startsWith(hasExpiry ? UNKNOWN : "+OK");
+    assertThat(resp.awaitReply(repeat)).startsWith(hasExpiry ? UNKNOWN : "-DUPLICATE");
+    assertThat(other.runCommand("GET " + merchant)).isEqualTo(hasExpiry ? "nil" : "1");
   }
 }

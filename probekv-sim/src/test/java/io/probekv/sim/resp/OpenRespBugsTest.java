@@ -16,18 +16,6 @@ final class OpenRespBugsTest {
   private final Client other = resp.connect(2, 0);
 
   @ParameterizedTest
-  @CsvSource({"1000, 1", "6000, 2"})
-  void copyThatTheNetworkDelayedOnAnOpenConnectionAppliesAgain(long delayMs, String expectedValue) {
-    String command = "TXN.EXEC id EX 5 ADD a 1";
-    assertThat(other.runCommand(command)).isEqualTo("+OK");
-    resp.simulator.runForMs(delayMs);
-
-    assertThat(client.runCommand(command)).isEqualTo("+OK");
-
-    assertThat(other.runCommand("GET a")).isEqualTo(expectedValue);
-  }
-
-  @ParameterizedTest
   @CsvSource({"3, [", "1, -UNAVAILABLE"})
   void restartOfTheTokensServerEndsItsScan(int serverId, String expectedPrefix) {
     client.runCommand("MSET {t}a 1 {t}b 1 {t}c 1");

@@ -3,6 +3,7 @@ package io.probekv.sim.resp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.SimProcess;
 import io.probekv.sim.resp.SimRespCluster.Client;
 import java.util.ArrayList;
@@ -11,12 +12,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** No pause of a server lets a copy of a payment start after its window. */
+/**
+ * Before finalization, no pause of a server lets a copy of a payment start after its window. Each
+ * test shortens its record to the TTL that a server of cluster version 2 would have given it.
+ */
 class PausedPaymentTest {
   private static final String UNKNOWN = "-OUTCOME_UNKNOWN";
   private static final int SHARD_ID = 1;
 
-  private final SimRespCluster resp = new SimRespCluster(1);
+  private final SimRespCluster resp = new SimRespCluster(1, ClusterVersions.SECOND);
   private final int leaderId = resp.cluster.getLeaderId(SHARD_ID);
   private final SimProcess process = resp.cluster.getServer(leaderId).getProcess();
   private final Client client = resp.connect(leaderId, SHARD_ID % SimRespCluster.LOOP_COUNT);
@@ -28,6 +32,7 @@ class PausedPaymentTest {
   @Test
   void resendDoesNotApplyAfterAPauseInsideItsTurn() {
     assertThat(client.runCommand(payment)).isEqualTo("+OK");
+    shortenRecord(5);
     pauseInsideTurns();
 
     assertThat(client.runCommand(payment)).startsWith(UNKNOWN);
@@ -39,6 +44,7 @@ class PausedPaymentTest {
     String conditionalPayment =
         "TXN.EXEC " + recordKey + " EX 5 IFABSENT " + balanceKey + " ADD " + balanceKey + " 1";
     assertThat(client.runCommand(conditionalPayment)).isEqualTo("+OK");
+    shortenRecord(5);
     pauseInsideTurns();
 
     assertThat(client.runCommand(conditionalPayment)).startsWith(UNKNOWN);
@@ -49,6 +55,7 @@ class PausedPaymentTest {
     String options = "IDEMPOTENCY " + recordKey + " EX 5";
     assertThat(client.runCommand("TXN.COMMIT " + client.beginTransaction(options) + " ADD a 1"))
         .isEqualTo("+OK");
+    shortenRecord(5);
     pauseInsideTurns();
 
     assertThat(client.runCommand("TXN.BEGIN " + options)).startsWith(UNKNOWN);
@@ -94,6 +101,7 @@ class PausedPaymentTest {
     List<CompletableFuture<String>> replies =
         client.sendPipeline("TXN.EXEC earlier ADDMIN " + balanceKey + " 0 0", command);
     assertThat(other.runCommand(command)).isEqualTo("+OK");
+    shortenRecord(9);
     resp.simulator.runForMs(10_000);
     resp.cluster.getNetwork().isolateServer(leaderId);
     process.resume();
@@ -106,6 +114,32 @@ class PausedPaymentTest {
   }
 
   @Test
+  void commandInTheSocketOfAPausedServerDoesNotOutliveTheRecordOfAResend() {
+    process.pause();
+    CompletableFuture<String> first = client.sendCommand(payment);
+    resp.simulator.runForMs(1_000);
+    assertThat(other.runCommand(payment)).isEqualTo("+OK");
+    shortenRecord(5);
+    resp.simulator.runForMs(6_000);
+    process.resume();
+
+    assertThat(resp.awaitReply(first)).startsWith(UNKNOWN);
+    assertThat(other.runCommand("GET " + balanceKey)).isEqualTo("1");
+  }
+
+  @Test
+  void expiryIsRefusedBeforeFinalization() {
+    String options = " id " + resp.formatExpiry(60_000);
+
+    assertThat(
+            client.sendPipeline(
+                "TXN.EXEC" + options + " ADD a 1", "TXN.BEGIN IDEMPOTENCY" + options))
+        .map(resp::awaitReply)
+        .allMatch(reply -> reply.startsWith("-ERR") && reply.contains("upgrade finalize"));
+    assertThat(client.runCommand("MGET id a")).isEqualTo("[nil, nil]");
+  }
+
+  @Test
   void shortPausesDoNotAddUp() {
     for (int index = 0; index < 16; index++) {
       pauseProcess(450);
@@ -113,6 +147,11 @@ class PausedPaymentTest {
     }
 
     assertThat(client.runCommand("TXN.EXEC id EX 10 ADD a 1")).isEqualTo("+OK");
+  }
+
+  private void shortenRecord(int ttlSeconds) {
+    assertThat(other.runCommand("EXPIRE " + recordKey + " " + ttlSeconds)).isEqualTo(":1");
+    assertThat(other.runCommand("TXN.OUTCOME " + recordKey)).isEqualTo("+COMMITTED");
   }
 
   private String findRemoteKey() {

@@ -12,10 +12,15 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.sim.Envelope;
 import io.probekv.sim.resp.SimRespCluster.Client;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only the record of the same request confirms a payment. */
@@ -61,7 +66,53 @@ class RespIdempotencyTest {
     commitWrite(
         new IdempotencyRecord(Utf8.encodeText("pay:5"), ResultType.CONDITION_FAILED, new byte[0])
             .toWrite(Key.of("id"), 0));
-    assertThat(client.runCommand("TXN.BEGIN IDEMPOTENCY id DIGEST pay:5")).startsWith(MISMATCH);
+    assertThat(client.runCommand("TXN.BEGIN IDEMPOTENCY id DIGEST pay:5"))
+        .startsWith("-CONDITION_FAILED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TXN.COMMIT %s ADDMIN a -5 0 ADD b 5, -CONDITION_FAILED, ADDMIN a -5 0 failed",
+    "TXN.COMMIT %s IFEXISTS a ADD b 5, -CONDITION_FAILED, IFEXISTS a is false",
+    "TXN.COMMIT %s SET b text ADD b 5, -CONDITION_FAILED, ADD b 5 failed",
+    "TXN.DECLINE %s, +OK, the request was declined",
+    "TXN.DECLINE %s no-funds, +OK, no-funds"
+  })
+  void declineIsFinalAfterItsCauseIsGone(String end, String expectedReply, String expectedReason) {
+    String options = "IDEMPOTENCY id EX 7200 DIGEST pay:5";
+    String command = end.formatted(client.beginTransaction(options));
+    assertThat(client.runCommand(command)).startsWith(expectedReply);
+    assertThat(client.runCommand(command)).startsWith(expectedReply);
+    client.runCommand("SET a 5");
+
+    assertThat(client.runCommand("TXN.BEGIN " + options))
+        .startsWith("-CONDITION_FAILED " + expectedReason);
+    assertThat(client.runCommand("TXN.BEGIN IDEMPOTENCY id DIGEST pay:6")).startsWith(MISMATCH);
+    assertThat(client.runCommand("MGET id a b")).isEqualTo("[DECLINED, 5, nil]");
+    assertThat(client.runCommand("TTL id")).isEqualTo(":7200");
+  }
+
+  @Test
+  void declineThatLosesARaceWithAnotherCopyIsADuplicate() {
+    int leaderId =
+        resp.cluster.getLeaderId(resp.cluster.getMap().findShard(Key.of("id").getSlot()).id());
+    Client first = resp.connect(leaderId % SimRespCluster.SERVER_COUNT + 1, 0);
+    String token = first.beginTransaction("IDEMPOTENCY id");
+    List<Envelope> reads = new ArrayList<>();
+    Runnable endDelay =
+        resp.cluster
+            .getNetwork()
+            .withholdMessages(
+                reads, envelope -> envelope.message() instanceof ShardMessage.Acquire);
+    CompletableFuture<String> decline = first.sendCommand("TXN.COMMIT " + token + " IFEXISTS a");
+    resp.simulator.runUntil("the second lock of the record", 100, () -> !reads.isEmpty());
+    endDelay.run();
+
+    assertThat(decline).isNotDone();
+    commitPayment(resp.connect(leaderId, 0), "IDEMPOTENCY id");
+    reads.forEach(resp.cluster.getNetwork()::deliverMessage);
+
+    assertThat(resp.awaitReply(decline)).startsWith("-DUPLICATE");
   }
 
   @Test

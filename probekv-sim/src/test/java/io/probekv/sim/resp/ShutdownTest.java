@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.sim.cluster.SimConnection;
@@ -48,31 +47,16 @@ class ShutdownTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void onlyAClientOfTheFirstReleaseIsServedUntilTheLeadershipsMove(boolean isOldClient) {
-    SimConnection connection = connectToLeader(isOldClient);
+  void everyClientIsRefusedFromTheStartOfTheShutdown(boolean requestsTimestamp) {
+    SimConnection connection = connectToLeader(requestsTimestamp);
     client.beginTransaction("GETFORUPDATE a");
     startHandover();
     resp.simulator.runForMs(2_000);
 
-    assertThat(commitPut(connection) instanceof Reply.Failure).isEqualTo(!isOldClient);
+    assertThat(commitPut(connection)).isInstanceOf(Reply.Failure.class);
     resp.simulator.runForMs(1_600);
     assertThat(commitPut(connection)).isInstanceOf(Reply.Failure.class);
     assertThat(finishedLoopCount).hasValue(SimRespCluster.LOOP_COUNT);
-  }
-
-  @Test
-  void lockThatAnOldClientTakesDuringTheShutdownDelaysOnlyTheDrain() {
-    SimConnection connection = connectToLeader(true);
-    String token = client.beginTransaction("GETFORUPDATE a");
-    startHandover();
-    resp.simulator.runForMs(100);
-    assertThat(resp.cluster.awaitReply(connection.beginTransaction().readForUpdate(Key.of("{a}b"))))
-        .isInstanceOf(TxnReply.Values.class);
-
-    client.runCommand("TXN.ROLLBACK " + token);
-    resp.simulator.runForMs(1_200);
-
-    assertThat(listLedShardIds(leaderId)).isEmpty();
   }
 
   @Test
@@ -160,11 +144,11 @@ class ShutdownTest {
   }
 
   /** Connects to the loop of the key "a". */
-  private SimConnection connectToLeader(boolean isOldClient) {
+  private SimConnection connectToLeader(boolean requestsTimestamp) {
     int shardId = resp.cluster.getMap().findShard(Key.of("a").getSlot()).id();
     SimConnection connection =
         resp.cluster.getServer(leaderId).openConnection(shardId % SimRespCluster.LOOP_COUNT);
-    resp.cluster.awaitReply(connection.sendRequest(new TxnRequest.Ping(!isOldClient)));
+    resp.cluster.awaitReply(connection.sendRequest(new TxnRequest.Ping(requestsTimestamp)));
     return connection;
   }
 

@@ -6,6 +6,7 @@ import io.probekv.core.node.Node;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.peer.TokenMessage;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.resp.CommandInterpreter;
 import io.probekv.resp.attempt.SessionAccess;
 import io.probekv.resp.codec.RespCommand;
@@ -45,9 +46,15 @@ final class SimRespCluster {
   private final List<Client> clients = new ArrayList<>();
 
   SimRespCluster(long seed) {
+    this(seed, ClusterVersions.getNewestSupported());
+  }
+
+  SimRespCluster(long seed, int clusterVersion) {
     cluster =
         SimCluster.startCluster(
-            seed, new SimCluster.Settings(SERVER_COUNT, 4, LOOP_COUNT, NodeSettings.DEFAULT));
+            seed,
+            new SimCluster.Settings(SERVER_COUNT, 4, LOOP_COUNT, NodeSettings.DEFAULT),
+            clusterVersion);
     simulator = cluster.getSimulator();
     cluster.getServers().forEach(this::attachServices);
   }
@@ -79,6 +86,12 @@ final class SimRespCluster {
     int leaderId = cluster.getLeaderId(cluster.getMap().findShard(Key.of(key).getSlot()).id());
     cluster.getNetwork().isolateServer(leaderId);
     return leaderId;
+  }
+
+  /** Returns the option that makes a record expire {@code delayMs} from now. */
+  String formatExpiry(long delayMs) {
+    long nowMs = cluster.getServer(1).getProcess().getLoop(0).getWallClockMicros() / 1000;
+    return "PXAT " + (nowMs + delayMs);
   }
 
   int getOpenTokenCount() {

@@ -290,12 +290,12 @@ class TokenFaultTest {
   }
 
   @Test
-  void declineFailsOnACutOffLeaderAndStoresNoRecord() {
+  void declineStoresItsRecordAndFailsOnACutOffLeader() {
     String token = owner.beginTransaction("IDEMPOTENCY id GETFORUPDATE a");
     assertThat(owner.runCommand("TXN.DECLINE " + token)).isEqualTo("+OK");
     assertThat(otherServer.runCommand("TXN.DECLINE " + token)).isEqualTo("+OK");
     assertThat(owner.runCommand("TXN.COMMIT " + token)).startsWith("-ERR").contains("declined");
-    assertThat(owner.runCommand("EXISTS id")).isEqualTo(":0");
+    assertThat(owner.runCommand("TXN.OUTCOME id")).isEqualTo("+DECLINED");
 
     Client stale = cutOffLeader();
     String reply = stale.runCommand("TXN.BEGIN GETFORUPDATE a");

@@ -11,6 +11,7 @@ import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
@@ -86,6 +87,9 @@ final class PrepareBuilder {
         dependencyIds.add(writer.getTxnId());
       }
     }
+    if (request.keepsRecordUntilDeadline()) {
+      writes.replaceAll(this::extendRecord);
+    }
     long shardTime = context.expiry.readPrepareTime(writes, replacements);
     return new ShardCommand.Prepare(
         request.txnId(),
@@ -99,6 +103,14 @@ final class PrepareBuilder {
         readKeys,
         dependencyIds,
         LossEpochs.getEpoch(context.replica.getTerm()));
+  }
+
+  private Write extendRecord(Write write) {
+    if (write instanceof Write.Put put && put.kind() == ValueKind.RECORD && put.ttlMs() != 0) {
+      long ttlMs = context.expiry.computeTtlMsUntil(request.deadlineTimestamp());
+      return new Write.Put(put.key(), put.value(), Math.max(put.ttlMs(), ttlMs), put.kind());
+    }
+    return write;
   }
 
   private @Nullable String resolveAdd(Write.Add add, byte @Nullable [] stored) {

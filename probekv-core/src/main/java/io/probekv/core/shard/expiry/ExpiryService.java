@@ -8,6 +8,7 @@ import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.wire.ClusterVersions;
@@ -38,6 +39,12 @@ public final class ExpiryService implements LeaderComponent {
   private static final long CUTOFF_PERIOD_MS = 100;
 
   private static final long MAX_OVERDUE_MICROS = 1_000_000;
+
+  /** How far the logged time offset may lag when a TTL starts. */
+  private static final long MAX_OFFSET_LAG_MICROS = 10_000;
+
+  /** Exceeds that lag, the lead of a timestamp, and the usual difference of two servers' clocks. */
+  private static final long RECORD_MARGIN_MICROS = 500_000;
 
   /** A key with an expiry time that lock holders have read. */
   private static final class LockedKey {
@@ -100,7 +107,35 @@ public final class ExpiryService implements LeaderComponent {
     if (!state.hasExpiringKeys() && isCutoffDue()) {
       logCutoff();
     }
+    if (environment.clusterVersion.getAsInt() >= ClusterVersions.THIRD) {
+      updateTimeOffset();
+    }
     return state.readShardTime();
+  }
+
+  /**
+   * Returns a TTL with which a value that is prepared from now on expires only by a cutoff after
+   * {@code timestamp}. See journal/decisions/record-expiry.md.
+   */
+  public long computeTtlMsUntil(long timestamp) {
+    updateTimeOffset();
+    // If the cluster's time is ahead of the Unix time, the value lasts until both have passed.
+    long leadMicros = environment.clock.readTimeMicros() - environment.loop.getWallClockMicros();
+    long expiry = timestamp + RECORD_MARGIN_MICROS + Math.max(0, leadMicros) - cutoff.timeOffset();
+    return Math.min(Limits.MAX_TTL_MS, (expiry - state.readShardTime()) / 1000 + 1);
+  }
+
+  /** Logs the time offset if it is the shard's first, or if the cluster's time has jumped. */
+  private void updateTimeOffset() {
+    long offset = measureTimeOffset();
+    if (offset > cutoff.timeOffset() + MAX_OFFSET_LAG_MICROS && !tryLogCutoff(offset)) {
+      appendCutoff(cutoff.shardTime(), cutoff.lockedValues(), offset);
+    }
+  }
+
+  /** It omits the lead of a new leader's timestamps, which would add up over the leader changes. */
+  private long measureTimeOffset() {
+    return environment.clock.readTimeMicros() - state.readShardTime();
   }
 
   private static boolean hasTtl(List<Write> writes, List<ShardCommand.Replacement> replacements) {
@@ -252,12 +287,16 @@ public final class ExpiryService implements LeaderComponent {
   }
 
   private void logCutoff() {
+    tryLogCutoff(cutoff.timeOffset() == 0 ? 0 : Math.max(cutoff.timeOffset(), measureTimeOffset()));
+  }
+
+  private boolean tryLogCutoff(long timeOffset) {
     while (!restoredPrepares.isEmpty()
         && !state.getTransactions().isUndecided(restoredPrepares.element())) {
       restoredPrepares.remove();
     }
     if (!restoredPrepares.isEmpty() || log.isClosed()) {
-      return;
+      return false;
     }
     long shardTime = state.readShardTime();
     List<ExpiryCutoff.LockedValue> dueValues = new ArrayList<>(0);
@@ -272,14 +311,20 @@ public final class ExpiryService implements LeaderComponent {
       dueValues.add(new ExpiryCutoff.LockedValue(locked.key, locked.expiry));
     }
     if (shardTime == cutoff.shardTime() && dueValues.equals(cutoff.lockedValues())) {
-      return;
+      return false;
     }
-    boolean repeatsLockedValues =
-        !dueValues.isEmpty()
-            && dueValues.equals(cutoff.lockedValues())
-            && environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND;
-    cutoff = new ExpiryCutoff(environment.clock.nextTimestamp(), shardTime, dueValues);
+    appendCutoff(shardTime, dueValues, timeOffset);
     cutoffProposedMs = environment.loop.getMonotonicMs();
+    return true;
+  }
+
+  private void appendCutoff(
+      long shardTime, List<ExpiryCutoff.LockedValue> dueValues, long timeOffset) {
+    boolean repeatsLockedValues = !dueValues.isEmpty() && dueValues.equals(cutoff.lockedValues());
+    if (timeOffset != 0) {
+      environment.clock.observeTimestamp(shardTime + timeOffset);
+    }
+    cutoff = new ExpiryCutoff(environment.clock.nextTimestamp(), shardTime, dueValues, timeOffset);
     unappliedCutoffs.add(cutoff);
     log.appendCommand(
         new ShardCommand.Expire(

@@ -322,6 +322,7 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
             && locks.coversWrites(writes);
     int addCount = countAdds(writes);
     boolean isFirst = isSubjectToAdmission();
+    long expiryTimestamp = transaction.getOptions().expiryTimestamp();
     for (int shardId : participants) {
       int waitId = transaction.allocateWaitId();
       int maxAddWaitMs =
@@ -344,8 +345,9 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
               writesByShard.get(shardId),
               conditionsByShard.getOrDefault(shardId, List.of()),
               getLogicalWrites(shardId),
-              sequence.deadlineTimestamp,
-              sequence.omitsRangeChecks());
+              expiryTimestamp != 0 ? expiryTimestamp : sequence.deadlineTimestamp,
+              sequence.omitsRangeChecks(),
+              expiryTimestamp != 0);
       if (maxAddWaitMs > 0) {
         sendCall(prepare);
       } else {

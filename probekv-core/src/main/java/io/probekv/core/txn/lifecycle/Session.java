@@ -7,6 +7,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.wire.ClusterVersions;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,7 +36,6 @@ public abstract class Session implements ReplySink {
   private boolean recordsDuration = true;
   private long firstLockWaitMs = Long.MAX_VALUE;
   private long lastLockWaitMs;
-  private boolean isOldClient;
   private boolean closed;
 
   protected Session(
@@ -81,11 +81,6 @@ public abstract class Session implements ReplySink {
   void recordLockWait() {
     lastLockWaitMs = context.loop().getMonotonicMs();
     firstLockWaitMs = Math.min(firstLockWaitMs, lastLockWaitMs);
-  }
-
-  /** Records that the connection is from a Java client of 1.0.0. */
-  protected final void markOldClient() {
-    isOldClient = true;
   }
 
   /** Leaves the duration of its transactions to the caller, who knows when they arrived. */
@@ -219,7 +214,7 @@ public abstract class Session implements ReplySink {
     String problem = checkOptions(options);
     Reply.Failure refusal =
         problem == null
-            ? table.findRefusal(options.timeoutMs(), isOldClient)
+            ? table.findRefusal(options.timeoutMs())
             : Reply.Failure.of(ErrorCode.ERR, problem);
     refusal = refusal == null ? quota.findRefusal(context, table.getOpenCount()) : refusal;
     if (refusal == null || (accessesStripes && refusal.code() == ErrorCode.OVERLOADED)) {
@@ -230,7 +225,14 @@ public abstract class Session implements ReplySink {
     return null;
   }
 
-  private static @Nullable String checkOptions(TxnOptions options) {
+  private @Nullable String checkOptions(TxnOptions options) {
+    if (options.expiryTimestamp() != 0
+        && context.clusterVersion().getAsInt() < ClusterVersions.THIRD) {
+      return "a record expiry needs cluster version 3; run 'probekv upgrade finalize'";
+    }
+    if (options.expiryTimestamp() < 0 || options.expiryTimestamp() > Limits.MAX_EXPIRY_MS * 1000) {
+      return "expiryTimestamp " + options.expiryTimestamp() + " is not between 1970 and 2100";
+    }
     if (options.label().length() > Limits.MAX_LABEL_LENGTH) {
       return Limits.describeExcess(
           "label length", options.label().length(), Limits.MAX_LABEL_LENGTH);

@@ -34,7 +34,6 @@ final class StartQueue {
   private boolean retryScheduled;
   private boolean starting;
   private @Nullable String drainReason;
-  private boolean refusesOldClients;
 
   StartQueue(CoordinatorContext context, Consumer<Transaction> onStart) {
     this.onStart = onStart;
@@ -50,15 +49,13 @@ final class StartQueue {
     return queue.size();
   }
 
-  void startDraining(String reason, boolean includesOldClients) {
+  void startDraining(String reason) {
     drainReason = reason;
-    refusesOldClients |= includesOldClients;
   }
 
   /** Returns why a transaction with {@code timeoutMs}, or 0 for none, may not begin, or null. */
-  Reply.@Nullable Failure findRefusal(
-      int openTransactionCount, int timeoutMs, boolean isOldClient) {
-    if (drainReason != null && (refusesOldClients || !isOldClient)) {
+  Reply.@Nullable Failure findRefusal(int openTransactionCount, int timeoutMs) {
+    if (drainReason != null) {
       return Reply.Failure.of(
           ErrorCode.UNAVAILABLE, "server " + loop.getServerId() + " " + drainReason);
     }

@@ -56,12 +56,12 @@ public final class TransactionTable {
   }
 
   /** Returns why a transaction with {@code timeoutMs}, or 0 for none, may not begin, or null. */
-  public Reply.@Nullable Failure findRefusal(int timeoutMs, boolean isOldClient) {
-    return startQueue.findRefusal(getOpenCount(), timeoutMs, isOldClient);
+  public Reply.@Nullable Failure findRefusal(int timeoutMs) {
+    return startQueue.findRefusal(getOpenCount(), timeoutMs);
   }
 
-  public void startDraining(String reason, boolean includesOldClients) {
-    startQueue.startDraining(reason, includesOldClients);
+  public void startDraining(String reason) {
+    startQueue.startDraining(reason);
     nextSequence = Math.max(nextSequence, TxnId.MIN_DRAIN_SEQUENCE);
   }
 

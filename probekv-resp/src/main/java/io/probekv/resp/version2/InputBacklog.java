@@ -1,4 +1,4 @@
-package io.probekv.resp.scheduling;
+package io.probekv.resp.version2;
 
 import java.util.function.LongSupplier;
 

@@ -1,4 +1,4 @@
-package io.probekv.resp.scheduling;
+package io.probekv.resp.version2;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,5 +1,6 @@
-package io.probekv.core.runtime;
+package io.probekv.resp.version2;
 
+import io.probekv.core.runtime.Loop;
 import java.util.ArrayDeque;
 
 /** Detects the pauses of one loop, during which commands wait unread in their sockets. */
