@@ -16,13 +16,10 @@ public enum ValueKind {
    * see the plain sum.
    */
   STRIPED,
-  /**
-   * How a {@link #STRIPED} value with a moved sum is written and stored, so that a server that
-   * would drop that sum refuses it. Reads return it as {@link #STRIPED}.
-   */
+  /** Reserved. */
   @Since(value = ClusterVersions.SECOND, section = 3)
   STRIPED_WITH_MOVES,
-  /** Like {@link #STRIPED_WITH_MOVES}, for a value with {@code EpochSums}. */
+  /** How a {@link #STRIPED} value is written and stored if it has {@code EpochSums}. */
   @Since(value = ClusterVersions.SECOND, section = 3)
   STRIPED_WITH_EPOCHS;
 
@@ -32,7 +29,7 @@ public enum ValueKind {
   private static final ValueKind[] VALUES = values();
 
   public boolean isStriped() {
-    return this == STRIPED || this == STRIPED_WITH_MOVES || this == STRIPED_WITH_EPOCHS;
+    return this == STRIPED || this == STRIPED_WITH_EPOCHS;
   }
 
   /** Returns the byte that represents this kind in a reply. */

@@ -43,6 +43,9 @@ final class CounterUsage {
   /** The restripes that were requested since the stripe count last changed. */
   int requestCount;
 
+  /** The stripe count at which the home value was last found to have all epochs. */
+  int verifiedCount;
+
   private final ReadTokenBucket spreadReadBucket;
   private final ReadTokenBucket coveringReadBucket;
   private final long trackedSinceMs;

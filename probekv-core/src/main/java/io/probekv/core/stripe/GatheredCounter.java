@@ -17,10 +17,8 @@ public record GatheredCounter(long value, List<StripeValue> stripes) {
   /**
    * Appends the writes that give the counter the effect of {@code write}, which must not violate a
    * condition. An integer goes to the home key and keeps the stripes; anything else closes them.
-   *
-   * @param recordsMoves whether the cluster version allows the stripes to record moved credits
    */
-  public void appendWrites(Write write, boolean recordsMoves, List<Write> writes) {
+  public void appendWrites(Write write, List<Write> writes) {
     Write result =
         write instanceof Write.Add add
             ? new Write.Put(add.key(), Decimals.formatLong(value + add.delta()), 0)
@@ -34,7 +32,7 @@ public record GatheredCounter(long value, List<StripeValue> stripes) {
     List<Write> stripeWrites = new ArrayList<>();
     List<StripeValue> emptiedStripes = new ArrayList<>();
     for (int i = 0; i < stripes.size(); i++) {
-      StripeValue emptied = stripes.get(i).moveCredits(i + 1, recordsMoves, !keepsStripes);
+      StripeValue emptied = stripes.get(i).moveCredits(i + 1, !keepsStripes);
       emptiedStripes.add(emptied);
       if (!emptied.equals(stripes.get(i))) {
         stripeWrites.add(emptied.toWrite(write.key().getStripe(i + 1)));

@@ -29,7 +29,7 @@ public final class StoredCounters {
       StripedCounter home = decodeStriped(stored);
       StripedCounter sum =
           new StripedCounter(
-              home.homeValue() + delta, home.stripeCount(), home.movedSum(), home.epochSums());
+              home.homeValue() + delta, home.stripeCount(), home.epochSums());
       return StoredValues.encodeValue(sum.encodeValue(), StoredValues.NO_EXPIRY, sum.getKind());
     }
     long counter =
@@ -42,11 +42,11 @@ public final class StoredCounters {
 
   /**
    * Returns the counter or stripe {@code stored} with at least {@code stripeCount} stripes, and
-   * with {@code movedDelta} and {@code epochDeltas} added to its sums.
+   * with {@code epochDeltas} added to its sums.
    */
   public static byte[] addStripes(
-      byte[] stored, int stripeCount, long movedDelta, EpochSums epochDeltas) {
-    if (stripeCount <= getStripeCount(stored) && movedDelta == 0 && epochDeltas.isEmpty()) {
+      byte[] stored, int stripeCount, EpochSums epochDeltas) {
+    if (stripeCount <= getStripeCount(stored) && epochDeltas.isEmpty()) {
       return stored;
     }
     long homeValue =
@@ -57,14 +57,9 @@ public final class StoredCounters {
         new StripedCounter(
             homeValue,
             Math.max(stripeCount, getStripeCount(stored)),
-            getMovedSum(stored) + movedDelta,
             getEpochSums(stored).add(epochDeltas));
     return StoredValues.encodeValue(
         counter.encodeValue(), StoredValues.NO_EXPIRY, counter.getKind());
-  }
-
-  public static long getMovedSum(byte @Nullable [] stored) {
-    return StoredValues.getKind(stored) == ValueKind.STRIPED ? decodeStriped(stored).movedSum() : 0;
   }
 
   public static EpochSums getEpochSums(byte @Nullable [] stored) {
@@ -79,7 +74,7 @@ public final class StoredCounters {
         : 0;
   }
 
-  private static StripedCounter decodeStriped(byte @Nullable [] stored) {
+  public static StripedCounter decodeStriped(byte @Nullable [] stored) {
     return StripedCounter.decodeValue(Objects.requireNonNull(StoredValues.decodeValue(stored)));
   }
 }

@@ -60,7 +60,7 @@ public final class StripeGather {
     for (Map.Entry<Key, StripedCounter> entry : countersByKey.entrySet()) {
       List<StripeValue> stripes = new ArrayList<>(entry.getValue().stripeCount());
       for (int i = 0; i < entry.getValue().stripeCount(); i++) {
-        stripes.add(StripeValue.decodeValue(stripeValues[position++]));
+        stripes.add(entry.getValue().decodeStripe(i + 1, stripeValues[position++]));
       }
       gathered.put(
           entry.getKey(), new GatheredCounter(entry.getValue().computeValue(stripes), stripes));

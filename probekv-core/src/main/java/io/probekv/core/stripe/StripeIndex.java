@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +21,6 @@ public final class StripeIndex {
 
   /** The counts that the leader is about to confirm. They are not replicated. */
   private final Map<Key, Integer> candidateCounts = new LinkedHashMap<>();
-
-  /** What the leader has confirmed before cluster version 2, which cannot log or store it. */
-  private final Map<Key, Integer> localCounts = new LinkedHashMap<>();
 
   private long lastMergeTimestamp;
 
@@ -57,20 +53,12 @@ public final class StripeIndex {
     }
   }
 
-  public int getLocallyConfirmedCount(Key key) {
-    return localCounts.getOrDefault(key, 0);
-  }
-
-  public void confirmLocally(List<StripedKey> keys) {
-    keys.forEach(striped -> localCounts.put(striped.key(), striped.stripeCount()));
-  }
-
   /** Makes the unconfirmed stripes the candidates, and returns whether there are any. */
-  public boolean selectCandidates(ToIntFunction<Key> getConfirmedCount) {
+  public boolean selectCandidates() {
     candidateCounts.clear();
     stripeCounts.forEach(
         (key, count) -> {
-          if (count > getConfirmedCount.applyAsInt(key)) {
+          if (count > getConfirmedCount(key)) {
             candidateCounts.put(key, count);
           }
         });
@@ -100,7 +88,6 @@ public final class StripeIndex {
   public void removeKeysFrom(int firstSlot) {
     stripeCounts.keySet().removeIf(key -> key.getSlot() >= firstSlot);
     confirmedCounts.keySet().retainAll(stripeCounts.keySet());
-    localCounts.keySet().retainAll(stripeCounts.keySet());
   }
 
   /** Returns whether a stripe that existed at {@code timestamp} may be missing from this index. */
@@ -118,7 +105,6 @@ public final class StripeIndex {
     if (previous != null && previous > stripeCount) {
       removeMergedStripes(confirmedCounts, key);
       removeMergedStripes(candidateCounts, key);
-      removeMergedStripes(localCounts, key);
       lastMergeTimestamp = Math.max(lastMergeTimestamp, commitTimestamp);
     }
   }

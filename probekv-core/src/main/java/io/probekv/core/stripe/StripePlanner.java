@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import io.probekv.protocol.stripe.StripedCounter;
+import org.jspecify.annotations.Nullable;
 import java.util.function.ToIntFunction;
 
 /**
@@ -50,6 +52,7 @@ public final class StripePlanner {
   private final Map<Key, Integer> stripeCounts;
   private final ToIntFunction<Key> countLeasableStripes;
   private final Function<Key, OptionalLong> readHomeValue;
+  private final Function<Key, @Nullable StripedCounter> findCounter;
   private final BooleanSupplier canMerge;
   private final Map<Key, CounterUsage> usageByKey = new FilteredKeyMap<>();
   private final Interval reviewInterval;
@@ -60,8 +63,8 @@ public final class StripePlanner {
    *
    * @param countLeasableStripes returns the number of stripes that no prepared write removes
    * @param readHomeValue returns a counter's value without its stripes, if that is cached
-   * @param canMerge returns false while a voter would miss a merge. If only that voter survived, it
-   *     would lack the sum of the deleted stripes.
+   * @param findCounter returns a striped key's home value, or null until that is cached
+   * @param canMerge returns false while a voter is behind, when no new stripe can be confirmed
    */
   public StripePlanner(
       Loop loop,
@@ -70,6 +73,7 @@ public final class StripePlanner {
       Map<Key, Integer> stripeCounts,
       ToIntFunction<Key> countLeasableStripes,
       Function<Key, OptionalLong> readHomeValue,
+      Function<Key, @Nullable StripedCounter> findCounter,
       BooleanSupplier canMerge) {
     this.loop = loop;
     this.router = router;
@@ -77,6 +81,7 @@ public final class StripePlanner {
     this.stripeCounts = stripeCounts;
     this.countLeasableStripes = countLeasableStripes;
     this.readHomeValue = readHomeValue;
+    this.findCounter = findCounter;
     this.canMerge = canMerge;
     reviewInterval = new Interval(settings.periodMs());
   }
@@ -184,7 +189,11 @@ public final class StripePlanner {
     if (usage.targetCount > stripeCount && usage.requestCount++ == MAX_FAILED_REQUESTS) {
       return false;
     }
-    if (needsFunds && usableCount > 0) {
+    if (needsEpochs(key, usage, stripeCount)) {
+      loop.send(
+          loop.getServerId(),
+          new StripeMessage.Restripe(loop.getLoopIndex(), key, stripeCount, stripeCount, true));
+    } else if (needsFunds && usableCount > 0) {
       requestRestripe(key, stripeCount, stripeCount);
     } else if (usage.targetCount != stripeCount
         && !isWithdrawing
@@ -192,6 +201,17 @@ public final class StripePlanner {
       requestRestripe(key, stripeCount, usage.targetCount);
     }
     return true;
+  }
+
+  /** Returns whether the counter has a stripe of cluster version 1, whose moves left no record. */
+  private boolean needsEpochs(Key key, CounterUsage usage, int stripeCount) {
+    StripedCounter counter =
+        stripeCount == 0 || stripeCount == usage.verifiedCount ? null : findCounter.apply(key);
+    if (counter != null && counter.hasEpochsOfAllStripes()) {
+      usage.verifiedCount = stripeCount;
+      return false;
+    }
+    return counter != null;
   }
 
   private void requestRestripe(Key key, int stripeCount, int targetCount) {

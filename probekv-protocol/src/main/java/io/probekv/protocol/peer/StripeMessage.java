@@ -1,6 +1,8 @@
 package io.probekv.protocol.peer;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 
 /** A message of striped counters. */
@@ -34,10 +36,17 @@ public sealed interface StripeMessage {
   /**
    * Asks for a transaction that changes the stripe count of {@code key}, or with equal counts moves
    * the stripes' values to the home key. {@code currentCount} may be stale.
+   *
+   * @param movesAllCredits whether that move locks the counter, and empties every stripe
    */
   @Tag(101)
-  record Restripe(int loopIndex, Key key, int currentCount, int targetCount)
+  record Restripe(int loopIndex, Key key, int currentCount, int targetCount,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean movesAllCredits)
       implements ToCoordinator {
+    public Restripe(int loopIndex, Key key, int currentCount, int targetCount) {
+      this(loopIndex, key, currentCount, targetCount, false);
+    }
+
     @Override
     public int getRoutingKey() {
       return loopIndex;

@@ -48,7 +48,7 @@ public final class EpochSums {
         addition.currentCount(),
         addition.stripeCount(),
         addition.delta(),
-        addition.movedDelta(),
+        0,
         getBytes());
   }
 
@@ -88,10 +88,18 @@ public final class EpochSums {
     return decodeEntries().getOrDefault(encodeId(stripeIndex, lossEpoch), 0L);
   }
 
+  public boolean hasStripe(int stripeIndex) {
+    return !decodeEntries(stripeIndex).isEmpty();
+  }
+
+  /** Returns the number of stripe indexes that have an entry. */
+  public long countStripes() {
+    return decodeEntries().keySet().stream().map(id -> id >>> EPOCH_BITS).distinct().count();
+  }
+
   /** Returns the highest epoch in which {@code stripeIndex} has an entry, or 0 without any. */
   public int findLastEpoch(int stripeIndex) {
-    SortedMap<Integer, Long> sums =
-        decodeEntries().subMap(encodeId(stripeIndex, 0), encodeId(stripeIndex + 1, 0));
+    SortedMap<Integer, Long> sums = decodeEntries(stripeIndex);
     return sums.isEmpty() ? 0 : sums.lastKey() & EPOCH_MASK;
   }
 
@@ -150,6 +158,10 @@ public final class EpochSums {
 
   private static int encodeId(int stripeIndex, int lossEpoch) {
     return stripeIndex << EPOCH_BITS | lossEpoch;
+  }
+
+  private SortedMap<Integer, Long> decodeEntries(int stripeIndex) {
+    return decodeEntries().subMap(encodeId(stripeIndex, 0), encodeId(stripeIndex + 1, 0));
   }
 
   private SortedMap<Integer, Long> decodeEntries() {

@@ -14,12 +14,11 @@ import org.jspecify.annotations.Nullable;
  * therefore make the total of an epoch count other credits than those that the home value took.
  *
  * @param creditSum the unmoved credits of epoch 0, or of any epoch while {@code epochSums} is empty
- * @param movedSum the credits that commit 486420a9 has moved, modulo 2^64
  * @param isClosed whether the stripe refuses credits, as a missing or merged one does
  * @param epochSums each epoch's moved credits, under the stripe's index, and the unmoved credits of
- *     the epochs after 0. It is empty until the stripe is opened or moved at cluster version 2.
+ *     the epochs after 0. It is empty in a stripe of cluster version 1.
  */
-public record StripeValue(long creditSum, long movedSum, boolean isClosed, EpochSums epochSums) {
+public record StripeValue(long creditSum, boolean isClosed, EpochSums epochSums) {
   /** The stored {@code creditSum} of a merged stripe. */
   private static final long CLOSED_MARKER = -1;
 
@@ -28,17 +27,17 @@ public record StripeValue(long creditSum, long movedSum, boolean isClosed, Epoch
 
   public static StripeValue decodeValue(byte @Nullable [] value) {
     if (value == null) {
-      return new StripeValue(0, 0, true, EpochSums.EMPTY);
+      return new StripeValue(0, true, EpochSums.EMPTY);
     }
     // The binary layout starts with 0x00 or 0xFF, so it is never a decimal.
     OptionalLong decimal = Decimals.parseLong(value);
     if (decimal.isPresent()) {
-      return new StripeValue(decimal.getAsLong(), 0, false, EpochSums.EMPTY);
+      return new StripeValue(decimal.getAsLong(), false, EpochSums.EMPTY);
     }
     StripedCounter stored = StripedCounter.decodeValue(value);
     boolean isClosed = stored.homeValue() == CLOSED_MARKER;
     return new StripeValue(
-        isClosed ? 0 : stored.homeValue(), stored.movedSum(), isClosed, stored.epochSums());
+        isClosed ? 0 : stored.homeValue(), isClosed, stored.epochSums());
   }
 
   /** Returns whether the stripe tells the credits of different loss epochs apart. */
@@ -62,7 +61,7 @@ public record StripeValue(long creditSum, long movedSum, boolean isClosed, Epoch
         ? addition
         : EpochSums.from(addition)
             .add(EpochSums.of(UNMOVED_INDEX, lossEpoch, addition.delta()))
-            .toWrite(new Write.AddStripes(addition.key(), 0, 0, 0, addition.movedDelta()));
+            .toWrite(new Write.AddStripes(addition.key(), 0, 0));
   }
 
   /** Returns each epoch's moved and unmoved credits together, under {@code stripeIndex}. */
@@ -73,24 +72,23 @@ public record StripeValue(long creditSum, long movedSum, boolean isClosed, Epoch
   /**
    * Returns this stripe after a move of all its credits.
    *
-   * @param recordsMove whether the cluster version is known to allow {@code epochSums}
    * @param closesStripe whether the home value stops listing the stripe
    */
-  public StripeValue moveCredits(int stripeIndex, boolean recordsMove, boolean closesStripe) {
-    EpochSums totals = recordsMove || hasEpochs() ? computeTotals(stripeIndex) : EpochSums.EMPTY;
+  public StripeValue moveCredits(int stripeIndex, boolean closesStripe) {
+    EpochSums totals = computeTotals(stripeIndex);
     return new StripeValue(
-        0, movedSum, closesStripe, closesStripe && totals.isAllZero() ? EpochSums.EMPTY : totals);
+        0, closesStripe, closesStripe && totals.isAllZero() ? EpochSums.EMPTY : totals);
   }
 
   /** Returns the write that stores this value under {@code stripe}. */
   public Write toWrite(Key stripe) {
-    if (movedSum == 0 && !hasEpochs()) {
+    if (!hasEpochs()) {
       return isClosed
           ? new Write.Delete(stripe)
           : new Write.Put(stripe, Decimals.formatLong(creditSum), 0);
     }
     StripedCounter stored =
-        new StripedCounter(isClosed ? CLOSED_MARKER : creditSum, 0, movedSum, epochSums);
+        new StripedCounter(isClosed ? CLOSED_MARKER : creditSum, 0, epochSums);
     return new Write.Put(stripe, stored.encodeValue(), 0, stored.getKind());
   }
 

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The value of kind {@link ValueKind#STRIPED} under a counter's home key. The counter is {@code
@@ -21,12 +22,10 @@ import java.util.List;
  *       is a lower bound of the counter, and the sum cannot overflow.
  * </ol>
  *
- * @param movedSum the sum of the listed stripes' {@link StripeValue#movedSum} that {@code
- *     homeValue} accounts for
  * @param epochSums how much of each listed stripe's {@link StripeValue#computeTotals} {@code
  *     homeValue} accounts for
  */
-public record StripedCounter(long homeValue, int stripeCount, long movedSum, EpochSums epochSums) {
+public record StripedCounter(long homeValue, int stripeCount, EpochSums epochSums) {
   /**
    * Bounds a home value to which adds still commute. Pending adds take it further, by at most 2^61
    * if there are fewer than 2^25.
@@ -38,14 +37,11 @@ public record StripedCounter(long homeValue, int stripeCount, long movedSum, Epo
 
   private static final int ENCODED_BYTES = Long.BYTES + Short.BYTES;
 
-  /**
-   * Is set in the stored {@code stripeCount} if {@code epochSums} follow. A coordinator of commit
-   * 486420a9 then stops at the negative count, instead of writing the counter without them.
-   */
+  /** Is set in the stored {@code stripeCount} if 8 reserved bytes and {@code epochSums} follow. */
   private static final int EPOCH_SUMS_FLAG = 1 << 15;
 
   public StripedCounter(long homeValue, int stripeCount) {
-    this(homeValue, stripeCount, 0, EpochSums.EMPTY);
+    this(homeValue, stripeCount, EpochSums.EMPTY);
   }
 
   /** Returns a counter that accounts for all credits of {@code emptiedStripes}. */
@@ -53,33 +49,49 @@ public record StripedCounter(long homeValue, int stripeCount, long movedSum, Epo
     return new StripedCounter(
         homeValue,
         emptiedStripes.size(),
-        emptiedStripes.stream().mapToLong(StripeValue::movedSum).sum(),
         EpochSums.addAll(emptiedStripes.stream().map(StripeValue::epochSums).toList()));
   }
 
   public static StripedCounter decodeValue(byte[] value) {
     ByteBuffer buffer = ByteBuffer.wrap(value);
+    int sumsOffset = Math.min(value.length, ENCODED_BYTES + Long.BYTES);
     return new StripedCounter(
         buffer.getLong(),
         buffer.getShort() & (EPOCH_SUMS_FLAG - 1),
-        buffer.hasRemaining() ? buffer.getLong() : 0,
-        EpochSums.wrap(Arrays.copyOfRange(value, buffer.position(), value.length)));
+        EpochSums.wrap(Arrays.copyOfRange(value, sumsOffset, value.length)));
   }
 
   /** Omits the sums if there are none, which gives the layout of cluster version 1. */
   public byte[] encodeValue() {
-    boolean hasSums = getKind() != ValueKind.STRIPED;
+    boolean hasSums = !epochSums.isEmpty();
     ByteBuffer buffer =
         ByteBuffer.allocate(
                 ENCODED_BYTES + (hasSums ? Long.BYTES + epochSums.getBytes().length : 0))
             .putLong(homeValue)
-            .putShort((short) (stripeCount | (epochSums.isEmpty() ? 0 : EPOCH_SUMS_FLAG)));
-    return (hasSums ? buffer.putLong(movedSum).put(epochSums.getBytes()) : buffer).array();
+            .putShort((short) (stripeCount | (hasSums ? EPOCH_SUMS_FLAG : 0)));
+    return (hasSums ? buffer.putLong(0).put(epochSums.getBytes()) : buffer).array();
+  }
+
+  /** Returns whether every listed stripe has been opened or moved at cluster version 2 or later. */
+  public boolean hasEpochsOfAllStripes() {
+    return epochSums.countStripes() == stripeCount;
+  }
+
+  /**
+   * Decodes the listed stripe {@code stripeIndex}. If only this counter has its epochs, its shard
+   * has lost the move that began them, and perhaps earlier ones of cluster version 1. All its
+   * credits are then at home. See journal/bugs/moves-without-epochs.md.
+   */
+  public StripeValue decodeStripe(int stripeIndex, byte @Nullable [] value) {
+    StripeValue stripe = StripeValue.decodeValue(value);
+    return stripe.isClosed() || stripe.hasEpochs() || !epochSums.hasStripe(stripeIndex)
+        ? stripe
+        : new StripeValue(epochSums.getSum(stripeIndex, 0), false, EpochSums.EMPTY);
   }
 
   /**
    * Returns the counter's value, given all its {@code stripes}. Each credit counts once, whichever
-   * shards have lost its move. See journal/bugs/merge-loses-stripe-credits.md.
+   * shards have lost its move. See journal/bugs/stripe-loss-counts-credits-twice.md.
    */
   public long computeValue(List<StripeValue> stripes) {
     return mergeStripes(stripes).homeValue;
@@ -89,17 +101,11 @@ public record StripedCounter(long homeValue, int stripeCount, long movedSum, Epo
   public StripedCounter mergeStripes(List<StripeValue> lastStripes) {
     int remainingCount = stripeCount - lastStripes.size();
     List<EpochSums> totals = new ArrayList<>(lastStripes.size());
-    long remainingMovedSum = movedSum;
     for (int i = 0; i < lastStripes.size(); i++) {
       totals.add(lastStripes.get(i).computeTotals(remainingCount + 1 + i));
-      remainingMovedSum -= lastStripes.get(i).movedSum();
     }
     long value = homeValue + EpochSums.addAll(totals).computeExcess(epochSums);
-    // All stripes share movedSum, so only the last merge can tell which lost moves it lacks.
-    return remainingCount == 0
-        ? new StripedCounter(value + Math.max(0, -remainingMovedSum), 0)
-        : new StripedCounter(
-            value, remainingCount, remainingMovedSum, epochSums.limitStripes(remainingCount));
+    return new StripedCounter(value, remainingCount, epochSums.limitStripes(remainingCount));
   }
 
   /** Returns the write that stores this counter, which is a plain one if it has no stripes. */
@@ -111,10 +117,7 @@ public record StripedCounter(long homeValue, int stripeCount, long movedSum, Epo
 
   /** Returns the kind under which {@link #encodeValue} is written and stored. */
   public ValueKind getKind() {
-    if (!epochSums.isEmpty()) {
-      return ValueKind.STRIPED_WITH_EPOCHS;
-    }
-    return movedSum == 0 ? ValueKind.STRIPED : ValueKind.STRIPED_WITH_MOVES;
+    return epochSums.isEmpty() ? ValueKind.STRIPED : ValueKind.STRIPED_WITH_EPOCHS;
   }
 
   public static boolean isValidHomeValue(long value) {

@@ -49,7 +49,7 @@ final class StripeRollbackTest {
       Stripe stripe = getStripe(index);
       return withStripe(
           index,
-          stripe.value.moveCredits(index, true, closesStripe),
+          stripe.value.moveCredits(index, closesStripe),
           stripe.creditMask,
           stripe.epochMask);
     }
@@ -138,7 +138,7 @@ final class StripeRollbackTest {
               .withStripe(index, moved, stripe.creditMask, stripe.epochMask)
               .withHome(
                   new StripedCounter(
-                      home.homeValue() + 1, home.stripeCount(), 0, home.epochSums().add(sums)),
+                      home.homeValue() + 1, home.stripeCount(), home.epochSums().add(sums)),
                   state.home.expectedValue + Integer.bitCount(movedBit),
                   movedBit));
     }
@@ -188,7 +188,7 @@ final class StripeRollbackTest {
     State opened = state.emptyStripe(index, false);
     EpochSums sums = home.epochSums().add(opened.getStripe(index).value.epochSums());
     return opened.withHome(
-        new StripedCounter(home.homeValue(), index, 0, sums),
+        new StripedCounter(home.homeValue(), index, sums),
         state.home.expectedValue,
         state.getStripe(index).creditMask);
   }
@@ -197,7 +197,6 @@ final class StripeRollbackTest {
     Write.AddEpochSums change = stripe.assignToEpoch(addition, epoch);
     return new StripeValue(
         stripe.creditSum() + change.delta(),
-        0,
         false,
         stripe.epochSums().add(EpochSums.from(change)));
   }

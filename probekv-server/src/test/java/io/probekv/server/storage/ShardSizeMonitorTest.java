@@ -62,10 +62,9 @@ class ShardSizeMonitorTest {
     EpochSums sums = EpochSums.of(1, 0, 5);
     List<Write> writes =
         List.of(
-            new StripedCounter(-1, 1, 0, sums).toWrite(key),
-            new StripeValue(2, 0, false, sums).toWrite(key),
-            new StripeValue(0, 0, true, sums).toWrite(key),
-            new StripeValue(0, 5, true, EpochSums.EMPTY).toWrite(key),
+            new StripedCounter(-1, 1, sums).toWrite(key),
+            new StripeValue(2, false, sums).toWrite(key),
+            new StripeValue(0, true, sums).toWrite(key),
             new Write.Put(key, new byte[18], 0),
             new Write.Put(key, new byte[0], 0));
     writeBatch(

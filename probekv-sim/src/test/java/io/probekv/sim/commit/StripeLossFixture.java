@@ -16,12 +16,6 @@ abstract class StripeLossFixture extends LostDiskFixture {
   /** An add of this amount reads and rewrites all stripes. */
   static final long LARGE_DELTA = StripedCounter.MAX_DELTA_MAGNITUDE + 1;
 
-  StripeLossFixture() {}
-
-  StripeLossFixture(int clusterVersion) {
-    super(clusterVersion);
-  }
-
   /** Each commit adds 1 to the first key and to the second key's stripe, both on shard 1. */
   void commitFiveStripeCredits() {
     commitWrite(coordinator, SimTransaction.createPut(secondKey, "0"));

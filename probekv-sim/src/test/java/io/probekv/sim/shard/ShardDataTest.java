@@ -97,16 +97,16 @@ class ShardDataTest {
   @Test
   void readHasTheMovesOfItsTimestampWhenTheyApplyOutOfOrder() throws Exception {
     Key key = Key.of("counter");
-    addStripes(new Write.AddStripes(key, 0, 3, 0, 40), 100);
-    addStripes(new Write.AddStripes(key, 0, 0, 5, 5), 300);
-    addStripes(new Write.AddStripes(key, 0, 0, 2, 2), 200);
+    data.addStripes(EpochSums.of(1, 0, 40).toWrite(new Write.AddStripes(key, 0, 3)), 0, 100);
+    data.addStripes(EpochSums.of(1, 0, 5).createMove(key, 5), 0, 300);
+    data.addStripes(EpochSums.of(1, 0, 2).createMove(key, 2), 0, 200);
 
     assertThat(StoredValues.decodeValue(data.readAt(key, 150)))
-        .isEqualTo(new StripedCounter(0, 3, 40, EpochSums.EMPTY).encodeValue());
+        .isEqualTo(new StripedCounter(0, 3, EpochSums.of(1, 0, 40)).encodeValue());
     assertThat(StoredValues.decodeValue(data.readAt(key, 250)))
-        .isEqualTo(new StripedCounter(2, 3, 42, EpochSums.EMPTY).encodeValue());
+        .isEqualTo(new StripedCounter(2, 3, EpochSums.of(1, 0, 42)).encodeValue());
     assertThat(StoredValues.decodeValue(data.readAt(key, 300)))
-        .isEqualTo(new StripedCounter(7, 3, 47, EpochSums.EMPTY).encodeValue());
+        .isEqualTo(new StripedCounter(7, 3, EpochSums.of(1, 0, 47)).encodeValue());
   }
 
   @Test

@@ -492,7 +492,7 @@ final class StripedCounterTest extends StripeFixture {
     assertThat(getErrorCode(commit(new Write.AddStripes(counter, 3, 7)))).isEqualTo(ErrorCode.ERR);
     EpochSums sums = EpochSums.of(1, 0, 1);
     assertThat(getErrorCode(commit(sums.createMove(counter, 1)))).isEqualTo(ErrorCode.ERR);
-    assertThat(getErrorCode(commit(new StripedCounter(0, 1, 0, sums).toWrite(counter))))
+    assertThat(getErrorCode(commit(new StripedCounter(0, 1, sums).toWrite(counter))))
         .isEqualTo(ErrorCode.ERR);
     assertThat(getErrorCode(commit(new StripedCounter(0, 1).toWrite(counter))))
         .isEqualTo(ErrorCode.ERR);

@@ -203,7 +203,6 @@ public final class ShardData {
     requireHistory(timestamp);
     boolean hasVisibleAdds = false;
     long visibleDelta = 0;
-    long movedDelta = 0;
     EpochSums epochDeltas = EpochSums.EMPTY;
     int stripeCount = 0;
     while (version.getMaxTimestamp() > timestamp) {
@@ -220,7 +219,6 @@ public final class ShardData {
         if (listedCount > StoredCounters.getStripeCount(before)) {
           stripeCount = Math.max(stripeCount, listedCount);
         }
-        movedDelta += StoredCounters.getMovedSum(after) - StoredCounters.getMovedSum(before);
         epochDeltas =
             epochDeltas.add(
                 StoredCounters.getEpochSums(after).subtract(StoredCounters.getEpochSums(before)));
@@ -233,7 +231,6 @@ public final class ShardData {
         ? StoredCounters.addStripes(
             StoredCounters.addDelta(version.copyValue(), visibleDelta),
             stripeCount,
-            movedDelta,
             epochDeltas)
         : expiryHistory.filterExpired(key, version.copyValue(prefixBytes), timestamp);
   }
@@ -296,7 +293,6 @@ public final class ShardData {
         StoredCounters.addStripes(
             StoredCounters.addDelta(before, change.delta()),
             change.stripeCount(),
-            change.movedDelta(),
             EpochSums.from(change));
     stripeIndex.recordValue(key, stored, commitTimestamp);
     appendCommit(key, stored, previous, commitTimestamp).markAsAdd(change.delta());

@@ -3,8 +3,6 @@ package io.probekv.core.shard.stripe;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.stripe.StripeIndex;
-import io.probekv.protocol.Key;
-import io.probekv.protocol.wire.ClusterVersions;
 import java.util.List;
 
 /**
@@ -24,13 +22,6 @@ final class StripeConfirmer {
   StripeConfirmer(LeaderContext context) {
     this.context = context;
     index = context.state.getData().getStripeIndex();
-    // Otherwise each restart of a rolling upgrade would send all credits to their home keys.
-    index.confirmLocally(index.listKeys(0, Key.SLOT_COUNT));
-  }
-
-  /** Returns how many stripes of {@code key} may take credits. */
-  int getUsableCount(Key key) {
-    return isEnabled() ? index.getConfirmedCount(key) : index.getLocallyConfirmedCount(key);
   }
 
   void tick() {
@@ -38,28 +29,18 @@ final class StripeConfirmer {
       return;
     }
     if (requiredIndex == 0) {
-      if (index.selectCandidates(this::getUsableCount)) {
-        if (isEnabled()) {
+      if (index.selectCandidates()) {
           // This entry follows the candidates' outcomes, even those of an earlier leader.
           context.log.appendLazily(new ShardCommand.ConfirmStripes(List.of()));
-        }
         context.log.flushCommands();
         requiredIndex = context.log.getLastProposedIndex();
       }
     } else if (context.replica.getIndexOnAllMembers() >= requiredIndex) {
       requiredIndex = 0;
-      if (!isEnabled()) {
-        index.confirmLocally(index.listCandidates());
-        return;
-      }
       isLoggingConfirmation = true;
       context.log.appendCommand(
           new ShardCommand.ConfirmStripes(index.listCandidates()),
           () -> isLoggingConfirmation = false);
     }
-  }
-
-  private boolean isEnabled() {
-    return context.environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND;
   }
 }

@@ -18,7 +18,6 @@ import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.protocol.stripe.EpochSums;
 import io.probekv.protocol.stripe.StripeValue;
 import io.probekv.protocol.stripe.StripedCounter;
-import io.probekv.protocol.wire.ClusterVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +25,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import io.probekv.core.stripe.StoredCounters;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard leader's checks of the writes to striped counters, which keep the invariants of {@link
@@ -69,6 +70,7 @@ public final class StripeGuard implements LeaderComponent {
             stripeCounts,
             this::countLeasableStripes,
             readCounter,
+            this::findCachedCounter,
             context.replica::areAllVotersStreaming);
   }
 
@@ -91,6 +93,15 @@ public final class StripeGuard implements LeaderComponent {
 
   public StripePlanner getPlanner() {
     return planner;
+  }
+
+  /** Returns the home value of the striped {@code key}, or null after starting to load it. */
+  private @Nullable StripedCounter findCachedCounter(Key key) {
+    if (data.isCached(key)) {
+      return StoredCounters.decodeStriped(data.readLatest(key));
+    }
+    data.loadKeys(List.of(key), isComplete -> {});
+    return null;
   }
 
   /** Returns whether {@code key} may hold only a part of a counter. */
@@ -126,8 +137,7 @@ public final class StripeGuard implements LeaderComponent {
    */
   private boolean mayHaveLostFirstMove(StripeValue stripe) {
     return !stripe.hasEpochs()
-        && getLossEpoch() > 0
-        && context.environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND;
+        && getLossEpoch() > 0;
   }
 
   private int getLossEpoch() {
@@ -164,7 +174,7 @@ public final class StripeGuard implements LeaderComponent {
    */
   private int countLeasableStripes(Key key) {
     pendingMerges.removeIf(merge -> merge.transaction.isReleased());
-    int stripeCount = confirmer.getUsableCount(key);
+    int stripeCount = data.getStripeIndex().getConfirmedCount(key);
     for (PendingMerge merge : pendingMerges) {
       if (merge.key.equals(key)) {
         stripeCount = Math.min(stripeCount, merge.stripeCount);
@@ -218,7 +228,7 @@ public final class StripeGuard implements LeaderComponent {
     return key.isStripe() || transaction.hasReadStripedKey(key);
   }
 
-  /** Only a home value that lists stripes can store a moved sum. */
+  /** Only a home value that lists stripes can store epoch sums. */
   private boolean canMoveCredits(StripeWriter transaction, Key key) {
     return table.getHeldMode(transaction.asLockOwner(), key) == LockMode.ADD
         && (key.isStripe() || stripeCounts.containsKey(key));

@@ -55,7 +55,6 @@ final class CommitPlanner {
       writes =
           expandWrites(
               transaction.getLocks().getGatheredCounters(),
-              transaction.getContext().canRecordMoves(),
               writes);
       conditions =
           conditions.stream()
@@ -88,14 +87,14 @@ final class CommitPlanner {
   }
 
   private static List<Write> expandWrites(
-      Map<Key, GatheredCounter> counters, boolean recordsMoves, List<Write> writes) {
+      Map<Key, GatheredCounter> counters, List<Write> writes) {
     List<Write> expanded = new ArrayList<>();
     for (Write write : writes) {
       GatheredCounter counter = counters.get(write.key());
       if (counter == null) {
         expanded.add(write);
       } else {
-        counter.appendWrites(write, recordsMoves, expanded);
+        counter.appendWrites(write, expanded);
       }
     }
     return expanded;

@@ -8,7 +8,6 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.stripe.StripeHints;
 import io.probekv.protocol.peer.ShardMessage;
-import io.probekv.protocol.wire.ClusterVersions;
 import java.util.function.IntSupplier;
 
 /** The services that the transactions of one coordinator share. None knows an operation. */
@@ -51,14 +50,6 @@ public record CoordinatorContext(
             shardId -> links.getLink(shardId).checkResponsive()),
         clusterVersion,
         detector);
-  }
-
-  /**
-   * Returns whether every server can read a {@link
-   * io.probekv.protocol.stripe.StripeValue#movedSum}.
-   */
-  public boolean canRecordMoves() {
-    return clusterVersion.getAsInt() >= ClusterVersions.SECOND;
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.probekv.core.txn.stripe;
 
 import io.micrometer.core.instrument.Counter;
+import io.probekv.core.stripe.GatheredCounter;
 import io.probekv.core.stripe.StripePlanner;
 import io.probekv.core.txn.context.CoordinatorContext;
 import io.probekv.core.txn.lifecycle.ReplySink;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the transactions that add stripes to a counter, move their values home, and merge them. Only
- * a merge blocks adds. A request that fails is dropped, because its sender repeats it.
+ * a merge, or a move of all credits, blocks adds. A request that fails is dropped, because its sender repeats it.
  *
  * <p>A transaction that a participant leaves in doubt would block the counter's reads. So each
  * first reads its stripes without locks, which proves that every participant has a leader.
@@ -49,55 +50,55 @@ public final class Restriper {
     private final Key key;
     private final int currentCount;
     private final int targetCount;
+    private final boolean movesAllCredits;
+
+    /** The stripes that a locking step leaves alone. */
+    private final int keptCount;
+
     private final long handle = ++lastHandle;
 
     Step(StripeMessage.Restripe request) {
       key = request.key();
       currentCount = request.currentCount();
       targetCount = request.targetCount();
+      movesAllCredits = request.movesAllCredits();
+      keptCount = movesAllCredits ? 0 : targetCount;
     }
 
     void start() {
       if (targetCount > currentCount) {
         List<Key> stripes = listStripes(currentCount, targetCount);
-        sendRead(new TxnRequest.Get(stripes, TIMEOUT_MS), values -> openStripes(stripes, values));
-      } else if (targetCount == currentCount) {
+        sendRead(new TxnRequest.Get(stripes, TIMEOUT_MS), unused -> openStripes(stripes));
+      } else if (targetCount == currentCount && !movesAllCredits) {
         int fundingCount = Math.min(currentCount, MAX_FUNDING_STRIPES);
         int skippedCount = context.loop().getRandom().nextInt(currentCount - fundingCount + 1);
         List<Key> stripes = listStripes(skippedCount, skippedCount + fundingCount);
         sendRead(new TxnRequest.Get(stripes, TIMEOUT_MS), values -> fundHome(stripes, values));
       } else {
         sendRead(
-            new TxnRequest.Get(listStripes(targetCount, currentCount), TIMEOUT_MS),
+            new TxnRequest.Get(listStripes(keptCount, currentCount), TIMEOUT_MS),
             unused ->
                 sendRead(
                     new TxnRequest.Read(handle, OPTIONS, true, List.of(key)), this::lockStripes));
       }
     }
 
-    /** A merged stripe keeps its moved sum, which must not change between the read and the put. */
-    private void openStripes(List<Key> stripes, TxnReply.Values unlockedValues) {
-      if (context.canRecordMoves()) {
-        sendRead(
-            new TxnRequest.Read(handle, OPTIONS, true, stripes),
-            values -> addStripes(null, stripes, values));
-      } else {
-        addStripes(OPTIONS, stripes, unlockedValues);
-      }
+    /** A merged stripe keeps its totals, which must not change between the read and the put. */
+    private void openStripes(List<Key> stripes) {
+      sendRead(
+          new TxnRequest.Read(handle, OPTIONS, true, stripes), values -> addStripes(stripes, values));
     }
 
-    private void addStripes(@Nullable TxnOptions begin, List<Key> stripes, TxnReply.Values values) {
+    private void addStripes(List<Key> stripes, TxnReply.Values values) {
       List<Write> writes = new ArrayList<>();
       List<StripeValue> opened = new ArrayList<>();
       for (int i = 0; i < stripes.size(); i++) {
         opened.add(emptyStripe(stripes.get(i), parseStripe(values, i), false));
         writes.add(opened.get(i).toWrite(stripes.get(i)));
       }
-      StripedCounter added = StripedCounter.of(0, opened);
-      var addition = new Write.AddStripes(key, currentCount, targetCount, 0, added.movedSum());
-      EpochSums sums = added.epochSums();
-      writes.add(0, sums.isEmpty() ? addition : sums.toWrite(addition));
-      commitWrites(begin, writes);
+      EpochSums sums = StripedCounter.of(0, opened).epochSums();
+      writes.add(0, sums.toWrite(new Write.AddStripes(key, currentCount, targetCount)));
+      commitWrites(null, writes);
     }
 
     private void fundHome(List<Key> stripes, TxnReply.Values values) {
@@ -118,9 +119,7 @@ public final class Restriper {
         EpochSums sums = EpochSums.addAll(moves.stream().map(EpochSums::from).toList());
         moves.add(sums.createMove(key, total));
       }
-      boolean recordsMoves = context.canRecordMoves();
-      commitWrites(
-          OPTIONS, moves.stream().<Write>map(move -> recordsMoves ? move : move.asAdd()).toList());
+      commitWrites(OPTIONS, List.copyOf(moves));
     }
 
     private void lockStripes(TxnReply.Values home) {
@@ -128,29 +127,36 @@ public final class Restriper {
           home.getKind(0) == ValueKind.STRIPED
               ? StripedCounter.decodeValue(Objects.requireNonNull(home.values().get(0)))
               : null;
-      if (counter == null || counter.stripeCount() <= targetCount) {
+      if (counter == null || counter.stripeCount() <= keptCount) {
         commitWrites(null, List.of());
         return;
       }
-      List<Key> stripes = listStripes(targetCount, counter.stripeCount());
+      List<Key> stripes = listStripes(keptCount, counter.stripeCount());
       sendRead(
           new TxnRequest.Read(handle, null, true, stripes),
-          values -> mergeStripes(counter, stripes, values));
+          values -> moveCredits(counter, stripes, values));
     }
 
-    private void mergeStripes(StripedCounter counter, List<Key> stripes, TxnReply.Values values) {
-      List<Write> writes = new ArrayList<>();
-      List<StripeValue> merged = new ArrayList<>();
+    private void moveCredits(StripedCounter counter, List<Key> stripes, TxnReply.Values values) {
+      List<StripeValue> moved = new ArrayList<>();
       for (int i = 0; i < stripes.size(); i++) {
-        merged.add(parseStripe(values, i));
-        writes.add(emptyStripe(stripes.get(i), merged.get(i), true).toWrite(stripes.get(i)));
+        moved.add(counter.decodeStripe(stripes.get(i).getStripeIndex(), values.values().get(i)));
       }
-      writes.add(counter.mergeStripes(merged).toWrite(key));
+      List<Write> writes = new ArrayList<>();
+      if (movesAllCredits) {
+        new GatheredCounter(counter.computeValue(moved), moved)
+            .appendWrites(new Write.Add(key, 0, Write.NO_FLOOR), writes);
+      } else {
+        for (int i = 0; i < stripes.size(); i++) {
+          writes.add(emptyStripe(stripes.get(i), moved.get(i), true).toWrite(stripes.get(i)));
+        }
+        writes.add(counter.mergeStripes(moved).toWrite(key));
+      }
       commitWrites(null, writes);
     }
 
     private StripeValue emptyStripe(Key stripe, StripeValue value, boolean closesStripe) {
-      return value.moveCredits(stripe.getStripeIndex(), context.canRecordMoves(), closesStripe);
+      return value.moveCredits(stripe.getStripeIndex(), closesStripe);
     }
 
     /** Lists the stripes that the counter has with {@code toCount}, but not {@code fromCount}. */
