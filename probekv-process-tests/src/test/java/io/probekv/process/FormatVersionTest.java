@@ -7,8 +7,6 @@ import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.ValueKind;
-import io.probekv.protocol.client.InspectReply;
-import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
@@ -61,10 +59,6 @@ final class FormatVersionTest {
     367, 356, 366, 357, 368, 362, 353, 353, 354, 369, 403, 364, 359, 355, 371, 358
   };
 
-  private static final int[] F4813B2_COUNTS = {
-    241, 241, 241, 252, 242, 242, 240, 243, 236, 248, 247, 243, 243, 243, 238, 239
-  };
-
   /** Every run has the fixtures' server identities, which name their sync counters. */
   @TempDir(factory = SharedMemoryFactory.class)
   Path syncCounterDirectory;
@@ -108,26 +102,6 @@ final class FormatVersionTest {
               CommandResult.runCommand("feed", "--connect", cluster.getConnectString());
           status.assertExitCode(0);
           assertThat(status.output()).contains("with a retention of 24h");
-        });
-  }
-
-  @Test
-  void directoryOfTheLastBuildWithoutAClusterVersionOpensAtVersion1(@TempDir Path directory)
-      throws IOException {
-    checkDataDirectory(
-        "format-v3/f4813b2-server.zip",
-        22700,
-        directory,
-        cluster -> {
-          assertStripedLoadIsWhole(cluster, F4813B2_COUNTS);
-          try (ServerConnection connection =
-              ServerConnection.open(cluster.getServer(1).address())) {
-            assertThat(
-                    connection
-                        .call(new InspectRequest.GetVersion(), InspectReply.Version.class)
-                        .clusterVersion())
-                .isEqualTo(1);
-          }
         });
   }
 

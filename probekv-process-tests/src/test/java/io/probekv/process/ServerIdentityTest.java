@@ -194,7 +194,7 @@ final class ServerIdentityTest {
     assertThat(runCommand("accept-loss").assertExitCode(1).output())
         .contains("shard 1 (slots 0-32767): servers [2, 3] have lost their disks");
     runCommand("status", "--check-shards").assertExitCode(1);
-    assertThat(runCommand("vouch", "--server=3").assertExitCode(1).errors())
+    assertThat(runCommand("trust-disk", "--server=3").assertExitCode(1).errors())
         .contains("is empty or old");
     runCommand("accept-loss", "--shards=0,1,2").assertExitCode(0);
     cluster.waitUntilReady();

@@ -16,7 +16,6 @@ import picocli.CommandLine.Option;
 /** {@code probekv trust-disk}. */
 @Command(
     name = "trust-disk",
-    aliases = "vouch",
     description = {
       "Declare that a server's disk is current, so that its replicas stop waiting for absent members.",
       "It is refused for a disk that is provably empty or old. If the disk was restored from an older",

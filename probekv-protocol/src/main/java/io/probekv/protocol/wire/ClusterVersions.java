@@ -9,7 +9,7 @@ import java.util.Objects;
  * <p>The bounds are methods, so that a test can replace this class without recompiling others.
  */
 public final class ClusterVersions {
-  /** The version of release 1.0.0, and of all data that earlier builds stored. */
+  /** The version of all data up to release 1.0.0. A server raises it at its start. */
   public static final int FIRST = 1;
 
   /** The version of release 1.1.0. */
@@ -27,7 +27,7 @@ public final class ClusterVersions {
 
   /** Must not exceed the previous release's {@link #getNewestSupported}. */
   public static int getOldestSupported() {
-    return FIRST;
+    return SECOND;
   }
 
   public static int getNewestSupported() {

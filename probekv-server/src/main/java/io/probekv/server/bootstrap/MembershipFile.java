@@ -20,6 +20,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import io.probekv.protocol.client.Reply;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +35,8 @@ import org.slf4j.LoggerFactory;
  */
 record MembershipFile(int clusterVersion, ServerInfo server, ClusterMap map, BootstrapPlan plan) {
   /**
-   * {@code writerVersion} is never 0, so the body always has the envelope of additions. Builds
-   * before 1.0.0 cannot decode that, and so refuse the directory at any cluster version. Only
+   * {@code writerVersion} is never 0, so the body always has the envelope of additions. Releases
+   * before 1.0.0 cannot decode that, and so refuse the directory. Only
    * release 1.1.0 uses {@code markerTimeNanos}.
    */
   private record Body(
@@ -54,32 +57,64 @@ record MembershipFile(int clusterVersion, ServerInfo server, ClusterMap map, Boo
   private static final Logger LOG = LoggerFactory.getLogger(MembershipFile.class);
 
   /**
-   * Returns this file, with a later version if this release needs one and a member reports it. The
-   * server may have stopped before it learned of a finalization. Throws if none is supported.
+   * Returns this file, with a later version if this release needs one. Throws if there is none that
+   * it supports.
    */
   MembershipFile requireSupportedVersion(Path dataDirectory, JoinSettings settings)
       throws IOException {
     int version =
         clusterVersion < Release.getCurrent().oldestVersion()
-            ? fetchClusterVersion(settings)
+            ? chooseLaterVersion(dataDirectory, settings)
             : clusterVersion;
     checkVersion(dataDirectory, version);
     return new MembershipFile(version, server, map, plan);
   }
 
-  private int fetchClusterVersion(JoinSettings settings) {
+  /**
+   * Returns the members' highest version, because this server may have missed a finalization.
+   * Cluster version 1 becomes 2 if no member runs, because a later version stops release 1.0.0.
+   */
+  private int chooseLaterVersion(Path dataDirectory, JoinSettings settings) throws IOException {
+    Map<String, Integer> versionsByAddress = fetchClusterVersions(settings);
+    int version = versionsByAddress.values().stream().reduce(clusterVersion, Math::max);
+    if (version != ClusterVersions.FIRST) {
+      return version;
+    }
+    if (!versionsByAddress.isEmpty()) {
+      throw new IOException(
+          "cannot open "
+              + dataDirectory
+              + ": the servers at "
+              + versionsByAddress.keySet()
+              + " run cluster version 1. Stop all servers, and then start each with release "
+              + ClusterVersions.getReleaseName()
+              + "; or run 'probekv upgrade finalize' while all run release 1.1.0");
+    }
+    LOG.info("Migrating the data directory from cluster version 1 to 2");
+    return ClusterVersions.SECOND;
+  }
+
+  /** Returns the cluster version of each other member that answers. */
+  private Map<String, Integer> fetchClusterVersions(JoinSettings settings) {
     List<String> addresses =
         Stream.concat(map.servers().stream().map(ServerInfo::address), settings.seeds().stream())
+            .filter(address -> !address.equals(server.address()))
             .distinct()
             .toList();
-    return ServerConnection.sendToAll(
+    List<Reply> replies =
+        ServerConnection.sendToAll(
             addresses,
             settings.options().get().withClusterId(map.clusterId()),
             new InspectRequest.GetVersion(),
-            VERSION_TIMEOUT)
-        .stream()
-        .mapToInt(reply -> reply instanceof InspectReply.Version known ? known.clusterVersion() : 0)
-        .reduce(clusterVersion, Math::max);
+            VERSION_TIMEOUT);
+    Map<String, Integer> versionsByAddress = new TreeMap<>();
+    for (int i = 0; i < addresses.size(); i++) {
+      // A server without a membership reports 0.
+      if (replies.get(i) instanceof InspectReply.Version known && known.clusterVersion() > 0) {
+        versionsByAddress.put(addresses.get(i), known.clusterVersion());
+      }
+    }
+    return versionsByAddress;
   }
 
   private static void checkVersion(Path dataDirectory, int version) throws IOException {

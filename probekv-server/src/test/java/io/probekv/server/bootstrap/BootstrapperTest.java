@@ -67,13 +67,13 @@ class BootstrapperTest {
               .nonce();
       ClusterMap map = InitialMap.build(7, List.of(SERVER), 2);
       ClusterRequest.Initialize request =
-          new ClusterRequest.Initialize(new BootstrapPlan(map, List.of(nonce)), 1);
+          new ClusterRequest.Initialize(new BootstrapPlan(map, List.of(nonce)), 2);
       Reply reply = bootstrapper.handleRequest(request);
       BootstrapPlan concurrentPlan =
           new BootstrapPlan(InitialMap.build(8, List.of(SERVER), 2), List.of(nonce));
-      assertThat(bootstrapper.handleRequest(new ClusterRequest.Initialize(concurrentPlan, 1)))
+      assertThat(bootstrapper.handleRequest(new ClusterRequest.Initialize(concurrentPlan, 2)))
           .isEqualTo(reply);
-      assertThat(bootstrapper.awaitMembership()).isEqualTo(new Assignment(1, 1, map, true));
+      assertThat(bootstrapper.awaitMembership()).isEqualTo(new Assignment(1, 2, map, true));
       bootstrapper.saveMap(
           map.applyDeltas(List.of(new MapDelta(2, List.of(), List.of(), List.of()))));
       return request;
@@ -99,7 +99,7 @@ class BootstrapperTest {
     try (Bootstrapper bootstrapper = createBootstrapper("a")) {
       assertThat(bootstrapper.handleRequest(request)).isInstanceOf(ClusterReply.Assigned.class);
       assertThat(bootstrapper.awaitMembership())
-          .isEqualTo(new Assignment(1, 1, request.plan().map(), false));
+          .isEqualTo(new Assignment(1, 2, request.plan().map(), false));
     }
   }
 

@@ -233,7 +233,7 @@ public final class SimCluster {
     SimServer server =
         createServer(requireNonNull(joined.map().findServer(joined.serverId())), joined.map());
     // It learns the cluster's version from its peers.
-    server.setSavedClusterVersion(ClusterVersions.FIRST);
+    server.setSavedClusterVersion(ClusterVersions.getOldestSupported());
     server.start();
     return server;
   }

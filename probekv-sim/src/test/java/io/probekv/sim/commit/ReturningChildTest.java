@@ -2,8 +2,6 @@ package io.probekv.sim.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.protocol.client.ClusterRequest;
-import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.cluster.SimServer;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,13 +10,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A server returns with a child that no map had when the loss of its parent was accepted. */
 final class ReturningChildTest {
   @ParameterizedTest
-  @CsvSource({"2, false", "2, true", "1, true"})
+  @CsvSource({"2, false", "2, true", "3, true"})
   void parentKeepsTheSlotsThatItHasServed(int clusterVersion, boolean isRestarted) {
     new Scenario(clusterVersion).checkNewCommitSurvives(isRestarted);
   }
 
   @ParameterizedTest
-  @CsvSource({"2, false", "2, true", "1, false", "1, true"})
+  @CsvSource({"2, false", "2, true", "3, false", "3, true"})
   void childIsResolvedAfterARestartAtTheParentsFirstElection(
       int clusterVersion, boolean isChildBackAtRestart) {
     new Scenario(clusterVersion).checkQuickRestart(isChildBackAtRestart);
@@ -81,12 +79,6 @@ final class ReturningChildTest {
     private void checkChildReturns() {
       network.healPartitions();
       simulator.runForMs(10_000);
-      assertThat(
-              cluster.awaitReply(
-                  observer
-                      .openConnection(0)
-                      .sendRequest(new ClusterRequest.FinalizeUpgrade(ClusterVersions.SECOND))))
-          .isEqualTo(OK);
 
       cluster.waitUntilHealthy();
       assertThat(readBothKeys()).containsExactly(null, "11");

@@ -24,10 +24,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Upgrades, rollbacks and finalization under payment load. */
 final class UpgradeTest {
-  private static final Release OLD = new Release("old", 1, 1);
-  private static final Release NEXT = new Release("next", 1, 2);
-  private static final ClusterRequest FINALIZE = new ClusterRequest.FinalizeUpgrade(2);
-  private static final String TOO_OLD = "is too old for cluster version 2";
+  private static final Release OLD = new Release("old", 2, 2);
+  private static final Release NEXT = new Release("next", 2, 3);
+  private static final ClusterRequest FINALIZE = new ClusterRequest.FinalizeUpgrade(3);
+  private static final String TOO_OLD = "is too old for cluster version 3";
 
   private PlacementFixture fixture;
 
@@ -81,7 +81,7 @@ final class UpgradeTest {
 
   private void finalizeUpgrade() {
     assertThat(fixture.sendRequest(FINALIZE)).isInstanceOf(Reply.Ok.class);
-    checkClusterVersion(2);
+    checkClusterVersion(3);
   }
 
   private void checkServerExits(SimServer server) {
@@ -97,7 +97,7 @@ final class UpgradeTest {
     fixture.joinServer("a");
     List<ServerInfo> members = fixture.cluster.getMap().servers();
     restartAll(NEXT);
-    checkClusterVersion(1);
+    checkClusterVersion(2);
     restartAll(OLD);
     assertThat(getRefusal(FINALIZE)).contains("servers [1, 2, 3, 4] run release old");
     restartAll(NEXT);
@@ -117,10 +117,10 @@ final class UpgradeTest {
     fixture.cluster.waitUntilHealthy();
     fixture.cluster.getServer(2).kill();
     assertThat(getRefusal(FINALIZE))
-        .contains("servers [1] run release old (cluster version 1)", "servers [2] do not answer");
+        .contains("servers [1] run release old (cluster version 2)", "servers [2] do not answer");
     restartServer(fixture.cluster.getServer(2), NEXT);
     fixture.sendRequest(new ClusterRequest.SetServerState(1, ServerState.REMOVING));
-    checkClusterVersion(1);
+    checkClusterVersion(2);
     fixture.waitUntil("no replicas on server 1", 30_000, () -> fixture.countReplicas(1) == 0);
     fixture.cluster.getServer(1).kill();
     finalizeUpgrade();
@@ -138,7 +138,7 @@ final class UpgradeTest {
     release.run();
     assertThat(((Reply.Failure) fixture.cluster.awaitReply(reply)).message())
         .contains("servers [4] run release old");
-    checkClusterVersion(1);
+    checkClusterVersion(2);
   }
 
   private static boolean isPollAnswer(Envelope envelope) {
@@ -159,7 +159,7 @@ final class UpgradeTest {
     earlierAnswers.forEach(fixture.cluster.getNetwork()::deliverMessage);
     assertThat(fixture.cluster.awaitReply(reply)).isInstanceOf(Reply.Failure.class);
     release.run();
-    checkClusterVersion(1);
+    checkClusterVersion(2);
   }
 
   @Test
@@ -180,7 +180,7 @@ final class UpgradeTest {
     assertThat(fixture.cluster.awaitReply(reply)).isInstanceOf(Reply.Ok.class);
     checkServerExits(server);
     restartServer(server, NEXT);
-    checkClusterVersion(2);
+    checkClusterVersion(3);
     fixture.checkFinalState();
   }
 
@@ -197,7 +197,7 @@ final class UpgradeTest {
         .forEach(id -> fixture.cluster.getServer(id).kill());
     server.kill();
     server.getDisk().restoreImage(image);
-    server.setSavedClusterVersion(1);
+    server.setSavedClusterVersion(2);
     restartServer(server, OLD);
     assertThat(server.isRunning()).isTrue();
     checkServerExits(server);
@@ -206,8 +206,8 @@ final class UpgradeTest {
   @Test
   void unsupportedReleaseNeitherJoinsNorReplacesAMember() {
     startCluster(7, 3, NEXT);
-    assertThat(getRefusal(new ClusterRequest.Join("a", "new:7400", new Release("later", 2, 3))))
-        .contains("is too new for cluster version 1");
+    assertThat(getRefusal(new ClusterRequest.Join("a", "new:7400", new Release("later", 3, 4))))
+        .contains("is too new for cluster version 2");
     finalizeUpgrade();
     assertThat(getRefusal(new ClusterRequest.Join("a", "new:7400", OLD))).contains(TOO_OLD);
     assertThat(getRefusal(new ClusterRequest.UnversionedJoin("a", "new:7400"))).contains("too old");
@@ -225,10 +225,10 @@ final class UpgradeTest {
     finalizeUpgrade();
     for (SimServer server : fixture.cluster.getServers()) {
       server.cutPower();
-      server.setSavedClusterVersion(1);
+      server.setSavedClusterVersion(2);
     }
     fixture.cluster.getServers().forEach(SimServer::start);
-    checkClusterVersion(2);
+    checkClusterVersion(3);
   }
 
   static LongStream listSeeds() {
@@ -261,7 +261,7 @@ final class UpgradeTest {
       fixture.cluster.getNetwork().healPartitions();
       victim.start();
       simulator.runForMs(12_000);
-      isFinalized = servers.stream().anyMatch(server -> server.getSavedClusterVersion() == 2);
+      isFinalized = servers.stream().anyMatch(server -> server.getSavedClusterVersion() == 3);
       if (reply.getNow(null) instanceof Reply.Ok) {
         assertThat(isFinalized).as("finalized after Ok").isTrue();
       } else if (reply.getNow(null) instanceof Reply.Failure failure
@@ -269,7 +269,7 @@ final class UpgradeTest {
         assertThat(isFinalized).as("finalized after %s", failure).isFalse();
       }
       assertThat(victim.isRunning() || isFinalized).as("the victim can run").isTrue();
-      checkClusterVersion(isFinalized ? 2 : 1);
+      checkClusterVersion(isFinalized ? 3 : 2);
       restartServer(victim, NEXT);
       fixture.cluster.waitUntilHealthy();
     }
