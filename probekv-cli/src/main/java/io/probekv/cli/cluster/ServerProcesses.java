@@ -46,11 +46,8 @@ final class ServerProcesses {
             "--listen=" + server.address(),
             "--loops=" + settings.loopCount(),
             "--zone-rtt-ms=" + settings.zoneRttMs(),
-            "--blocked-peers-file=" + server.getBlockedPeersFile(),
-            "--seeds=" + seeds));
-    if (settings.serverCount() == 1) {
-      command.add("--standalone");
-    }
+            "--blocked-peers-file=" + server.getBlockedPeersFile()));
+    command.add(settings.serverCount() == 1 ? "--standalone" : "--seeds=" + seeds);
     if (!detached) {
       command.add("--exit-with-pid=" + ProcessHandle.current().pid());
     }
