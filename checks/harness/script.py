@@ -61,12 +61,17 @@ def wait_or_fail(condition: Callable[[], object], timeout_seconds: float, descri
 
 def enter_mount_namespace() -> None:
     """Restarts the script in a private mount namespace, so that it can mount a small tmpfs."""
-    if os.environ.get("HAS_MOUNT_NAMESPACE") != "1":
-        command = ["unshare", "--map-root-user", "--mount"]
+    enter_namespaces("--mount")
+
+
+def enter_namespaces(*options: str) -> None:
+    """Restarts the script under `unshare` with options, once."""
+    if os.environ.get("HAS_NAMESPACES") != "1":
+        command = ["unshare", "--map-root-user", *options]
         if subprocess.run([*command, "true"], check=False).returncode:
             print(f"SETUP FAILED: {' '.join(command)} is not permitted")
             sys.exit(SETUP_EXIT_CODE)
-        os.environ["HAS_MOUNT_NAMESPACE"] = "1"
+        os.environ["HAS_NAMESPACES"] = "1"
         os.execvp("unshare", [*command, *sys.orig_argv])
 
 

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from checks.runner.execution import REPOSITORY_DIRECTORY, JobResult, Verdict, run_job
 from checks.runner.jobs import read_job
-from checks.runner.releases import build_launcher, build_releases
+from checks.runner.releases import build_launcher, build_variables
 from checks.runner.scheduler import PORTS_PER_JOB, Assignment, Scheduler
 
 BUGS_DIRECTORY = REPOSITORY_DIRECTORY / "checks/bugs"
@@ -71,12 +71,10 @@ def main() -> int:
     output_directory = Path(tempfile.mkdtemp(prefix="probekv-bugs-"))
     print(f"Logs are in {output_directory}", flush=True)
     launcher, script_options = build_launcher(options.checkout), ["--control"] * options.control
-    variables = build_releases(jobs, options.checkout, output_directory)
+    variables = build_variables(jobs, options.checkout)
     base_ports = [options.base_port + PORTS_PER_JOB * index for index in range(options.jobs)]
     scheduler = Scheduler(jobs, sorted(os.sched_getaffinity(0)), options.memory_gb, base_ports)
-    results = run_jobs(
-        scheduler, lambda item: run_job(item, launcher, script_options, variables[item.job], output_directory)
-    )
+    results = run_jobs(scheduler, lambda item: run_job(item, launcher, script_options, variables, output_directory))
 
     failures = list_failures(results, set() if options.control else expected_failures)
     for result in failures:

@@ -1,19 +1,13 @@
-"""Builds the earlier releases that scripts need."""
+"""Builds the previous release, which scripts get as OLD_LAUNCHER. Usage: python3 -m checks.runner.releases."""
 
+import fcntl
+import shutil
 import subprocess
-import tempfile
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from checks.runner.jobs import Job
 
-PREVIOUS_RELEASE = "3923dc48"
-# The releases that a script needs, by environment variable. Any other OLD_LAUNCHER is PREVIOUS_RELEASE.
-RELEASES = {
-    "known/old_value_confirms_payment": {"OLD_LAUNCHER": "eea03ff"},
-    "backup/old-release-opens-directory": {"OLD_LAUNCHER": "f4813b2", "CONTROL_LAUNCHER": "c272b4d"},
-    "recovery/old-build-opens-unfinalized-directory": {"OLD_LAUNCHER": PREVIOUS_RELEASE, "OLDER_LAUNCHER": "f4813b2"},
-}
+PREVIOUS_RELEASE = "d019e2ef"
 
 
 def build_launcher(checkout: Path) -> str:
@@ -22,21 +16,27 @@ def build_launcher(checkout: Path) -> str:
     return launcher
 
 
-def build_release(checkout: Path, commit: str, output_directory: Path) -> str:
-    directory = Path(tempfile.mkdtemp(prefix=commit, dir=output_directory))
-    archive = subprocess.run(["git", "-C", checkout, "archive", commit], check=True, stdout=subprocess.PIPE).stdout
-    subprocess.run(["tar", "-x", "-C", directory], input=archive, check=True)
-    return build_launcher(directory)
+def build_previous_release(checkout: Path) -> str:
+    """Returns the launcher, which is built once into target/. Fails if the checkout's history lacks the commit."""
+    directory = checkout.resolve() / "target/releases" / PREVIOUS_RELEASE
+    directory.parent.mkdir(parents=True, exist_ok=True)
+    with directory.with_suffix(".lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not (directory / "built").exists():
+            shutil.rmtree(directory, ignore_errors=True)
+            directory.mkdir()
+            archive = subprocess.check_output(["git", "-C", checkout, "archive", PREVIOUS_RELEASE])
+            subprocess.run(["tar", "-x", "-C", directory], input=archive, check=True)
+            build_launcher(directory)
+            (directory / "built").touch()
+    return str(directory / "bin/probekv")
 
 
-def get_releases(job: Job) -> dict[str, str]:
-    uses_old_launcher = "OLD_LAUNCHER" in job.path.read_text()
-    return RELEASES.get(job.name, {"OLD_LAUNCHER": PREVIOUS_RELEASE} if uses_old_launcher else {})
+def build_variables(jobs: list[Job], checkout: Path) -> dict[str, str]:
+    """Returns the environment variables that jobs need."""
+    is_needed = any("OLD_LAUNCHER" in job.path.read_text() for job in jobs)
+    return {"OLD_LAUNCHER": build_previous_release(checkout)} if is_needed else {}
 
 
-def build_releases(jobs: list[Job], checkout: Path, output_directory: Path) -> dict[Job, dict[str, str]]:
-    """Returns the environment variables of each job. Fails if the checkout's history lacks a release."""
-    commits = list({commit for job in jobs for commit in get_releases(job).values()})
-    with ThreadPoolExecutor() as pool:
-        launchers = list(pool.map(lambda commit: build_release(checkout, commit, output_directory), commits))
-    return {job: {name: launchers[commits.index(commit)] for name, commit in get_releases(job).items()} for job in jobs}
+if __name__ == "__main__":
+    print(build_previous_release(Path(__file__).parents[2]))

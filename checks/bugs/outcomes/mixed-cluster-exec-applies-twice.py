@@ -2,7 +2,7 @@
 
 """Copies of a TXN.EXEC that start within half of the record's TTL apply at most once, also during a rolling upgrade.
 
-OLD_LAUNCHER (release 1.0.0) creates the cluster, and server 1 restarts with LAUNCHER. Its payments with EX 6 commit, and are
+OLD_LAUNCHER (release 1.1.0) creates the cluster, and server 1 restarts with LAUNCHER. Its payments with EX 6 commit, and are
 resent at once while a transaction locks their accounts for 7.5 s. With --control all servers are upgraded.
 """
 import collections, os, signal, sys, time

@@ -2,7 +2,7 @@
 
 """Copies of an execute that start within half of the record's TTL apply at most once, also from the previous release's client.
 
-The client of OLD_LAUNCHER (release 1.0.0) makes a payment with a record TTL of 6 s, and repeats it at once while its account
+The client of OLD_LAUNCHER (release 1.1.0) makes a payment with a record TTL of 6 s, and repeats it at once while its account
 is locked for 7.5 s. --control uses the client of LAUNCHER.
 """
 import os

@@ -2,7 +2,7 @@
 
 """One execute of the previous release's client applies at most once, also if a copy waits in a paused server's socket.
 
-The client is that of OLD_LAUNCHER (release 1.0.0). --control uses the client of LAUNCHER.
+The client is that of OLD_LAUNCHER (release 1.1.0). --control uses the client of LAUNCHER.
 """
 import os
 

@@ -2,7 +2,7 @@
 
 """Before `upgrade finalize`, copies of an execute that start within half of the record's TTL apply at most once.
 
-OLD_LAUNCHER (release 1.0.0) creates the cluster, which restarts with LAUNCHER. A payment with a record TTL of 6 s commits, and is
+OLD_LAUNCHER (release 1.1.0) creates the cluster, which restarts with LAUNCHER. A payment with a record TTL of 6 s commits, and is
 repeated at once while its account is locked for 7.5 s. --control finalizes first.
 """
 import os, sys

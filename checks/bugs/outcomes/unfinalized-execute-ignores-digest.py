@@ -2,7 +2,7 @@
 
 """Before `upgrade finalize`, an execute that reuses a key with another request digest does not succeed.
 
-OLD_LAUNCHER (release 1.0.0) creates the cluster, which restarts with LAUNCHER. --control finalizes first.
+OLD_LAUNCHER (release 1.1.0) creates the cluster, which restarts with LAUNCHER. --control finalizes first.
 """
 import os, sys
 

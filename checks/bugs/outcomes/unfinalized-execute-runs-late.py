@@ -2,7 +2,7 @@
 
 """Before `upgrade finalize`, one execute applies at most once, also if a copy waits in a paused server's socket.
 
-OLD_LAUNCHER (release 1.0.0) creates the cluster, which restarts with LAUNCHER. --control finalizes first.
+OLD_LAUNCHER (release 1.1.0) creates the cluster, which restarts with LAUNCHER. --control finalizes first.
 """
 import os, sys
 

@@ -2,7 +2,7 @@
 
 """Before `upgrade finalize`, `accept-loss` must resume a survivor that missed the replacement of both other voters.
 
-OLD_LAUNCHER is the launcher of release 1.0.0. --control finalizes the upgrade before the loss.
+OLD_LAUNCHER is the launcher of release 1.1.0. --control finalizes the upgrade before the loss.
 """
 import os, signal, subprocess, time
 

@@ -1,37 +1,32 @@
 # resources: cpus=3 memory_gb=4 seconds=30
 
-"""A server serves another cluster's data if that cluster's store, written by OLD_LAUNCHER, is copied over its own.
+"""A server serves another cluster's data if that cluster's store, written by release 1.0.0, is copied over its own.
 
 --control leaves the store in place.
 """
-import os, shutil, signal, time
+import shutil, signal, time
 
+from checks.fixtures.cluster import extract_fixture
 from checks.harness.process_cluster import ManualCluster
 from checks.harness.script import IS_CONTROL, run_script, wait_until
 
 
 def main():
-    with ManualCluster(3) as cluster, ManualCluster(3, port_offset=100) as foreign_cluster:
-        foreign_cluster.launcher = os.environ["OLD_LAUNCHER"]
-        for current, balance in (foreign_cluster, 999), (cluster, 100):
-            current.initialize("--shards", 3)
-            connection = current[1].connect()
-            keys = [f"account:{index}" for index in range(30)]
-            for key in keys:
-                connection.call_until_deadline("SET", key, balance)
-            if current is foreign_cluster:
-                connection.call_until_deadline("MSET", *(part for index in range(900) for part in (f"other:{index}", 1)))
-            else:
-                for index in range(300):
-                    connection.call_until_deadline("SET", f"counter:{index % 30}", index)
-            time.sleep(2)
-            current[3].stop(signal.SIGTERM)
-        for server in foreign_cluster.list_servers():
-            server.stop()
+    with ManualCluster(3) as cluster:
+        extract_fixture("3923dc48", cluster.root / "foreign")
+        cluster.initialize("--shards", 3)
+        connection = cluster[1].connect()
+        keys = [f"account:{index}" for index in range(30)]
+        for key in keys:
+            connection.call_until_deadline("SET", key, 100)
+        for index in range(300):
+            connection.call_until_deadline("SET", f"counter:{index % 30}", index)
+        time.sleep(2)
+        cluster[3].stop(signal.SIGTERM)
 
         server = cluster[3]
         if not IS_CONTROL:
-            shutil.copytree(foreign_cluster[3].data_directory / "state" / "store", server.data_directory / "state" / "store",
+            shutil.copytree(cluster.root / "foreign/cluster/server-3/state/store", server.data_directory / "state" / "store",
                             dirs_exist_ok=True)
         server.start()
         if wait_until(server.is_ready, 25):

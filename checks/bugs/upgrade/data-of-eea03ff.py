@@ -1,0 +1,8 @@
+# resources: cpus=1.5 memory_gb=1.5 seconds=40
+
+"""The data directories and backups of eea03ff open whole. There is no control."""
+
+from checks.fixtures.cluster import check_fixture
+from checks.harness.script import run_script
+
+run_script(lambda: check_fixture("eea03ff"))
