@@ -28,8 +28,7 @@ public final class StoredCounters {
     if (StoredValues.getKind(stored) == ValueKind.STRIPED) {
       StripedCounter home = decodeStriped(stored);
       StripedCounter sum =
-          new StripedCounter(
-              home.homeValue() + delta, home.stripeCount(), home.epochSums());
+          new StripedCounter(home.homeValue() + delta, home.stripeCount(), home.epochSums());
       return StoredValues.encodeValue(sum.encodeValue(), StoredValues.NO_EXPIRY, sum.getKind());
     }
     long counter =
@@ -44,8 +43,7 @@ public final class StoredCounters {
    * Returns the counter or stripe {@code stored} with at least {@code stripeCount} stripes, and
    * with {@code epochDeltas} added to its sums.
    */
-  public static byte[] addStripes(
-      byte[] stored, int stripeCount, EpochSums epochDeltas) {
+  public static byte[] addStripes(byte[] stored, int stripeCount, EpochSums epochDeltas) {
     if (stripeCount <= getStripeCount(stored) && epochDeltas.isEmpty()) {
       return stored;
     }

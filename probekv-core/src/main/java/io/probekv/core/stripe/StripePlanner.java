@@ -10,13 +10,13 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.StripeMessage;
+import io.probekv.protocol.stripe.StripedCounter;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import io.probekv.protocol.stripe.StripedCounter;
-import org.jspecify.annotations.Nullable;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the stripe count of each counter whose home key a shard leader has, keeps its home value

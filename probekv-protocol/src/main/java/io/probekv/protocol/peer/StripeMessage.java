@@ -40,7 +40,11 @@ public sealed interface StripeMessage {
    * @param movesAllCredits whether that move locks the counter, and empties every stripe
    */
   @Tag(101)
-  record Restripe(int loopIndex, Key key, int currentCount, int targetCount,
+  record Restripe(
+      int loopIndex,
+      Key key,
+      int currentCount,
+      int targetCount,
       @Since(value = ClusterVersions.THIRD, ignorable = true) boolean movesAllCredits)
       implements ToCoordinator {
     public Restripe(int loopIndex, Key key, int currentCount, int targetCount) {

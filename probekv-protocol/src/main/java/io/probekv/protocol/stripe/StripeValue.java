@@ -36,8 +36,7 @@ public record StripeValue(long creditSum, boolean isClosed, EpochSums epochSums)
     }
     StripedCounter stored = StripedCounter.decodeValue(value);
     boolean isClosed = stored.homeValue() == CLOSED_MARKER;
-    return new StripeValue(
-        isClosed ? 0 : stored.homeValue(), isClosed, stored.epochSums());
+    return new StripeValue(isClosed ? 0 : stored.homeValue(), isClosed, stored.epochSums());
   }
 
   /** Returns whether the stripe tells the credits of different loss epochs apart. */
@@ -87,8 +86,7 @@ public record StripeValue(long creditSum, boolean isClosed, EpochSums epochSums)
           ? new Write.Delete(stripe)
           : new Write.Put(stripe, Decimals.formatLong(creditSum), 0);
     }
-    StripedCounter stored =
-        new StripedCounter(isClosed ? CLOSED_MARKER : creditSum, 0, epochSums);
+    StripedCounter stored = new StripedCounter(isClosed ? CLOSED_MARKER : creditSum, 0, epochSums);
     return new Write.Put(stripe, stored.encodeValue(), 0, stored.getKind());
   }
 

@@ -196,9 +196,7 @@ final class StripeRollbackTest {
   private static StripeValue applyAdd(StripeValue stripe, Write.AddEpochSums addition, int epoch) {
     Write.AddEpochSums change = stripe.assignToEpoch(addition, epoch);
     return new StripeValue(
-        stripe.creditSum() + change.delta(),
-        false,
-        stripe.epochSums().add(EpochSums.from(change)));
+        stripe.creditSum() + change.delta(), false, stripe.epochSums().add(EpochSums.from(change)));
   }
 
   private static <T> List<T> replaceElement(List<T> elements, int stripeIndex, T element) {

@@ -3,6 +3,7 @@ package io.probekv.server.bootstrap;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectRequest;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Release;
@@ -22,7 +23,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import io.probekv.protocol.client.Reply;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +36,8 @@ import org.slf4j.LoggerFactory;
 record MembershipFile(int clusterVersion, ServerInfo server, ClusterMap map, BootstrapPlan plan) {
   /**
    * {@code writerVersion} is never 0, so the body always has the envelope of additions. Releases
-   * before 1.0.0 cannot decode that, and so refuse the directory. Only
-   * release 1.1.0 uses {@code markerTimeNanos}.
+   * before 1.0.0 cannot decode that, and so refuse the directory. Only release 1.1.0 uses {@code
+   * markerTimeNanos}.
    */
   private record Body(
       ServerInfo server,

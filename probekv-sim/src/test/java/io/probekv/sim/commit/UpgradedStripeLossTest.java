@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Write;
-import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.protocol.stripe.StripeValue;
 import io.probekv.protocol.stripe.StripedCounter;
 import io.probekv.sim.Envelope;

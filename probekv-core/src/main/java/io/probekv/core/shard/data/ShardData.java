@@ -229,9 +229,7 @@ public final class ShardData {
 
     return hasVisibleAdds
         ? StoredCounters.addStripes(
-            StoredCounters.addDelta(version.copyValue(), visibleDelta),
-            stripeCount,
-            epochDeltas)
+            StoredCounters.addDelta(version.copyValue(), visibleDelta), stripeCount, epochDeltas)
         : expiryHistory.filterExpired(key, version.copyValue(prefixBytes), timestamp);
   }
 

@@ -30,8 +30,8 @@ final class StripeConfirmer {
     }
     if (requiredIndex == 0) {
       if (index.selectCandidates()) {
-          // This entry follows the candidates' outcomes, even those of an earlier leader.
-          context.log.appendLazily(new ShardCommand.ConfirmStripes(List.of()));
+        // This entry follows the candidates' outcomes, even those of an earlier leader.
+        context.log.appendLazily(new ShardCommand.ConfirmStripes(List.of()));
         context.log.flushCommands();
         requiredIndex = context.log.getLastProposedIndex();
       }

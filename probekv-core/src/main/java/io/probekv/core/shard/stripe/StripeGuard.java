@@ -6,6 +6,7 @@ import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.storage.StoredValues;
+import io.probekv.core.stripe.StoredCounters;
 import io.probekv.core.stripe.StripePlanner;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.Decimals;
@@ -25,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Function;
-import io.probekv.core.stripe.StoredCounters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,8 +136,7 @@ public final class StripeGuard implements LeaderComponent {
    * hide new ones. The counter's next put or merge gives the stripe its epochs.
    */
   private boolean mayHaveLostFirstMove(StripeValue stripe) {
-    return !stripe.hasEpochs()
-        && getLossEpoch() > 0;
+    return !stripe.hasEpochs() && getLossEpoch() > 0;
   }
 
   private int getLossEpoch() {

@@ -52,10 +52,7 @@ final class CommitPlanner {
             requestId,
             transaction.createFailure(ErrorCode.CONDITION_FAILED, violation));
       }
-      writes =
-          expandWrites(
-              transaction.getLocks().getGatheredCounters(),
-              writes);
+      writes = expandWrites(transaction.getLocks().getGatheredCounters(), writes);
       conditions =
           conditions.stream()
               .filter(
@@ -86,8 +83,7 @@ final class CommitPlanner {
         .orElse(null);
   }
 
-  private static List<Write> expandWrites(
-      Map<Key, GatheredCounter> counters, List<Write> writes) {
+  private static List<Write> expandWrites(Map<Key, GatheredCounter> counters, List<Write> writes) {
     List<Write> expanded = new ArrayList<>();
     for (Write write : writes) {
       GatheredCounter counter = counters.get(write.key());

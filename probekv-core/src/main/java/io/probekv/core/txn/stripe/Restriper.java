@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the transactions that add stripes to a counter, move their values home, and merge them. Only
- * a merge, or a move of all credits, blocks adds. A request that fails is dropped, because its sender repeats it.
+ * a merge, or a move of all credits, blocks adds. A request that fails is dropped, because its
+ * sender repeats it.
  *
  * <p>A transaction that a participant leaves in doubt would block the counter's reads. So each
  * first reads its stripes without locks, which proves that every participant has a leader.
@@ -86,7 +87,8 @@ public final class Restriper {
     /** A merged stripe keeps its totals, which must not change between the read and the put. */
     private void openStripes(List<Key> stripes) {
       sendRead(
-          new TxnRequest.Read(handle, OPTIONS, true, stripes), values -> addStripes(stripes, values));
+          new TxnRequest.Read(handle, OPTIONS, true, stripes),
+          values -> addStripes(stripes, values));
     }
 
     private void addStripes(List<Key> stripes, TxnReply.Values values) {
