@@ -10,3 +10,5 @@ Requests for those slots get `UNAVAILABLE` for good, and every group has a leade
 a child without a copy, after it has ruled out that the real one is merely unreported. A mistake in that would create two owners of one slot.
 
 **Test.** `GrowthTest.childIsLostWithItsOnlyReplicaBeforeAnyMapHasIt` is an expected failure.
+
+**Closed** by [no-sole-voter.md](../decisions/no-sole-voter.md): a sole voter gets no learner, and does not split while it has peers.

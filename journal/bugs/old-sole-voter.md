@@ -89,3 +89,7 @@ so it serves in both or in neither. A lone server must resume after a power loss
 
 A file copy that 1.0.0 wrote, on such a machine, has the same bytes as a lone server's directory that is copied for an upgrade. That must open as it is, which `FormatVersionTest` checks.
 One other server in `--seeds` closes both cases. `recovery/old-machine-of-sole-seed` is the expected failure.
+
+## Superseded
+
+The argument above assumes that a lone server may grow. [no-sole-voter.md](../decisions/no-sole-voter.md) drops that assumption, and deletes every mechanism and test of this entry.

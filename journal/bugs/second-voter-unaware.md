@@ -9,3 +9,5 @@ So 2's log is the same if 1 lost the promotion in a crash, and went on committin
 An only voter could sync a promotion before it sends it, and mark it so. A follower with that entry would then know that nothing was committed without it.
 
 **Test.** `GrowingGroupTest.firstVoterLosesItsDiskAfterThePromotionOfTheSecond` is an expected failure. The seeds still fail.
+
+**Closed** by [no-sole-voter.md](../decisions/no-sole-voter.md): no group gets a second voter any more.

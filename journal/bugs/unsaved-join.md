@@ -10,3 +10,5 @@ not from the answer to its next report. So a follower also has it if the leader'
 **Cost.** Each join blocks loop 0 of every server for one save of `membership`.
 
 **Tests.** `BootstrapperTest.mapWithANewServerIsSavedBeforeTheCallReturns` and `GrowthTest.placementReplicaSavesAJoinWithoutTheAnswerToItsReport`.
+
+**Later.** Only the placement group's members block now; see [no-sole-voter.md](../decisions/no-sole-voter.md). The second test moved to `MembershipTest`.
