@@ -208,7 +208,7 @@ final class SecureClusterTest {
     String address = "127.0.0.1:" + LoopbackPorts.findFreeRange(3);
     try (LocalCluster seed =
             LocalCluster.startTemporary(
-                ClusterSettings.createSmall(1, 1)
+                ClusterSettings.createSmall(3, 1)
                     .withServerArguments("--tls-dir=" + directory.resolve("server")));
         ExtraServer joining =
             new ExtraServer(
@@ -227,7 +227,7 @@ final class SecureClusterTest {
             tlsDirectory.resolve(name),
             Files.readString(directory.resolve("server").resolve(name)));
       }
-      joining.awaitOutput("Running as server 2");
+      joining.awaitOutput("Running as server 4");
     }
   }
 

@@ -211,7 +211,7 @@ public final class ServerCommand implements Callable<Integer> {
     List<String> seedAddresses = seeds.stream().map(String::strip).toList();
     Stream.concat(Stream.of(advertisedAddress), seedAddresses.stream())
         .forEach(Addresses::parseAddress);
-    if (isStandalone && !seedAddresses.stream().allMatch(advertisedAddress::equals)) {
+    if (isStandalone && !List.of(listen, advertisedAddress).containsAll(seedAddresses)) {
       throw new IllegalArgumentException(
           "a --standalone server has no peers, but --seeds names "
               + seedAddresses
@@ -222,7 +222,7 @@ public final class ServerCommand implements Callable<Integer> {
         zone,
         resolveListenAddress(),
         advertisedAddress,
-        seedAddresses,
+        isStandalone ? List.of() : seedAddresses,
         allowsNewZone,
         isStandalone,
         tlsDirectory,
