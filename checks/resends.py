@@ -195,9 +195,8 @@ def check_repeats(copies: list[Attempt], values: list[str | None], report: Repor
     description = f"{values} after {[(copy.label, copy.steps) for copy in copies]}"
     if last.kind == "late_copy":
         has_committed = any(copy.code in ("", "DUPLICATE") for copy in copies)
-        may_commit = "PX" in last.steps[0].command or (
-            first.kind == "timely_copy" and first.may_have_committed
-        )
+        valid_copies = [c for c in copies if c.kind == "timely_copy" or "PX" in c.steps[0].command]
+        may_commit = any(copy.code in ("", *UNKNOWN_CODES) for copy in valid_copies)
         allowed_values: set[str | None] = {"1"} if may_commit else set()
         allowed_values |= set() if has_committed else {None}
         is_once = values[0] == values[1] and values[0] in allowed_values

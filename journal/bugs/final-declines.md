@@ -18,6 +18,9 @@ A declined commit has lost its locks. So a second transaction locks the record, 
 | The call's next attempt stores the decline instead of running the function | Kept. One rule covers every source of `CONDITION_FAILED`, any server version, and a coordinator that fails between the two transactions. |
 | Keep the record's lock through the declined commit | Saves a round trip, but a shard would need a vote that refuses and keeps locks, for a rare case. |
 
+A `TXN.COMMIT` that finds another copy's commit at first got `DUPLICATE`. The ledger check rejected that code three times in 25 s, and so would a client that
+expects it only from `TXN.BEGIN`. It is now `ABORTED`, and the retry gets `DUPLICATE`.
+
 An exception of the function still stores nothing, because it may be a bug or an outage that a repeat should get past. `txn.decline(reason)` is the way to make it final.
 
 **Cost.** A declined `TXN.COMMIT` takes two more rounds at the record's shard, and a declined `runIdempotent` two more round trips. Each decline writes one record.

@@ -326,7 +326,7 @@ final class TokenTransaction {
       if (request instanceof TxnRequest.Commit) {
         coordinator.sendRequest(request, callback);
       } else if (rollbackCause == null) {
-        if (calls.element().step() instanceof TokenMessage.Commit) {
+        if (isCommitting()) {
           // The commit was declined, and this read begins the transaction that stores that.
           coordinator = createAttempt.get();
         }
@@ -334,6 +334,10 @@ final class TokenTransaction {
       } else {
         fail(rollbackCause);
       }
+    }
+
+    private boolean isCommitting() {
+      return calls.element().step() instanceof TokenMessage.Commit;
     }
 
     @Override
@@ -348,6 +352,11 @@ final class TokenTransaction {
       } else if (failure.code() == ErrorCode.CONDITION_FAILED) {
         // The decline is stored, even if a rollback has arrived meanwhile.
         fail(failure);
+      } else if (isCommitting()
+          && (failure.code() == ErrorCode.DUPLICATE
+              || failure.code() == ErrorCode.IDEMPOTENCY_MISMATCH)) {
+        // Clients expect these codes only from TXN.BEGIN, where their retry gets them.
+        fail(Reply.Failure.of(ErrorCode.ABORTED, "another request came first: " + failure.message()));
       } else {
         reportFailure(failure);
       }

@@ -93,7 +93,7 @@ class RespIdempotencyTest {
   }
 
   @Test
-  void declineThatLosesARaceWithAnotherCopyIsADuplicate() {
+  void declineThatLosesARaceWithAnotherCopyIsNotReported() {
     int leaderId =
         resp.cluster.getLeaderId(resp.cluster.getMap().findShard(Key.of("id").getSlot()).id());
     Client first = resp.connect(leaderId % SimRespCluster.SERVER_COUNT + 1, 0);
@@ -112,7 +112,8 @@ class RespIdempotencyTest {
     commitPayment(resp.connect(leaderId, 0), "IDEMPOTENCY id");
     reads.forEach(resp.cluster.getNetwork()::deliverMessage);
 
-    assertThat(resp.awaitReply(decline)).startsWith("-DUPLICATE");
+    assertThat(resp.awaitReply(decline)).startsWith("-ABORTED");
+    assertThat(first.runCommand("TXN.BEGIN IDEMPOTENCY id")).startsWith("-DUPLICATE");
   }
 
   @Test
