@@ -111,7 +111,10 @@ public final class SimPayments {
     }
   }
 
-  /** Returns a balance in decimal, including its stripes, or null if {@code key} does not exist. */
+  /**
+   * Returns a balance in decimal, or null if {@code key} does not exist. It adds the stripes without
+   * the product's arithmetic, so it is right only in a cluster that has accepted no loss.
+   */
   public static byte @Nullable [] readBalance(
       ClusterMap map, IntFunction<SimServer> serverLookup, Key key) {
     byte[] value = readValue(map, serverLookup, key);
@@ -119,12 +122,13 @@ public final class SimPayments {
       return value;
     }
     StripedCounter counter = StripedCounter.decodeValue(value);
-    List<StripeValue> stripes =
-        new StripedKey(key, counter.stripeCount())
-            .listStripes().stream()
-                .map(stripe -> StripeValue.decodeValue(readValue(map, serverLookup, stripe)))
-                .toList();
-    return Decimals.formatLong(counter.computeValue(stripes));
+    long sum = counter.homeValue();
+    for (Key stripe : new StripedKey(key, counter.stripeCount()).listStripes()) {
+      StripeValue stripeValue = StripeValue.decodeValue(readValue(map, serverLookup, stripe));
+      assertThat(stripeValue.isClosed()).as("whether the listed %s is closed", stripe).isFalse();
+      sum += stripeValue.creditSum();
+    }
+    return Decimals.formatLong(sum);
   }
 
   /** Returns the applied value of {@code key}, and requires that all running voters agree on it. */

@@ -12,6 +12,9 @@ import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.cluster.SimConnection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import io.probekv.sim.cluster.SimTransaction;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BalanceTest {
   @Test
@@ -36,7 +39,7 @@ class BalanceTest {
     SimCluster cluster = fixture.cluster;
     assertThat(cluster.getLeaderId(1)).isEqualTo(cluster.getLeaderId(2));
     for (int shardId : new int[] {1, 2}) {
-      addRepeatedly(fixture.simulator, cluster.openConnection(6), cluster.findKey(shardId, "hot"));
+      commitRepeatedly(fixture.simulator, cluster.openConnection(6), new Write.Add(cluster.findKey(shardId, "hot"), 1, Write.NO_FLOOR));
     }
     fixture.simulator.runForMs(50_000);
     assertThat(cluster.getLeaderId(1)).isNotEqualTo(cluster.getLeaderId(2));
@@ -62,15 +65,18 @@ class BalanceTest {
     fixture.checkFinalState();
   }
 
-  @Test
-  void threeHotShardsEndOnNineServers() {
-    // Stripes would spread the counters' commits, and leave no shard hot.
+  /** Stripes would spread the commits of adds and leave no shard hot, so their load is puts. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void threeHotShardsEndOnNineServers(boolean hasStripes) {
+    StripeSettings stripes = hasStripes ? StripeSettings.DEFAULT : StripeSettings.DISABLED;
     PlacementFixture fixture =
-        new PlacementFixture(
-            4, 9, 36, ClusterVersions.getNewestSupported(), StripeSettings.DISABLED);
+        new PlacementFixture(4, 9, 36, ClusterVersions.getNewestSupported(), stripes);
     SimCluster cluster = fixture.cluster;
     for (int shardId = 1; shardId <= 3; shardId++) {
-      addRepeatedly(fixture.simulator, cluster.openConnection(9), cluster.findKey(shardId, "hot"));
+      Key key = cluster.findKey(shardId, "hot");
+      Write write = hasStripes ? SimTransaction.createPut(key, "1") : new Write.Add(key, 1, Write.NO_FLOOR);
+      commitRepeatedly(fixture.simulator, cluster.openConnection(9), write);
     }
     fixture.waitUntil(
         "nine servers with a hot replica",
@@ -89,9 +95,9 @@ class BalanceTest {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Only the load matters.
-  private static void addRepeatedly(Simulator simulator, SimConnection connection, Key key) {
-    connection.beginTransaction().commit(new Write.Add(key, 1, Write.NO_FLOOR));
-    simulator.scheduleMs(5, () -> addRepeatedly(simulator, connection, key));
+  private static void commitRepeatedly(Simulator simulator, SimConnection connection, Write write) {
+    connection.beginTransaction().commit(write);
+    simulator.scheduleMs(5, () -> commitRepeatedly(simulator, connection, write));
   }
 
   @Test
