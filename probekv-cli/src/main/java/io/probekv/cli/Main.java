@@ -5,6 +5,7 @@ import io.probekv.cli.admin.DrainCommand;
 import io.probekv.cli.admin.InitCommand;
 import io.probekv.cli.admin.RemoveCommand;
 import io.probekv.cli.admin.SplitCommand;
+import io.probekv.cli.admin.TransferLeaderCommand;
 import io.probekv.cli.admin.TrustDiskCommand;
 import io.probekv.cli.admin.UpgradeCommand;
 import io.probekv.cli.backup.BackupCommand;
@@ -55,6 +56,7 @@ public final class Main {
             DrainCommand.class,
             RemoveCommand.class,
             SplitCommand.class,
+            TransferLeaderCommand.class,
             UpgradeCommand.class,
             TrustDiskCommand.class,
             AcceptLossCommand.class,

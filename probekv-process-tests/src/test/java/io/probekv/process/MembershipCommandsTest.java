@@ -91,6 +91,8 @@ final class MembershipCommandsTest {
     replaceDisk(cluster, 1);
     assertThat(runCommand(cluster, "init")).isZero();
     assertThat(runCommand(cluster, "split --shard 1")).isZero();
+    assertThat(runCommand(cluster, "transfer-leader --shards 0,1 --server 2")).isZero();
+    assertThat(runCommand(cluster, "transfer-leader --shards 1 --server 9")).isOne();
     assertThat(runCommand(cluster, "drain --server 2")).as("the only server of zone b").isOne();
     assertThat(runCommand(cluster, "remove --server 4")).isZero();
     replaceDisk(cluster, 4);

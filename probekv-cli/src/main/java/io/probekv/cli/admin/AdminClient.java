@@ -7,6 +7,7 @@ import io.probekv.client.internal.Conversions;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.transport.RequestFailedException;
 import io.probekv.transport.ServerConnection;
@@ -50,7 +51,7 @@ final class AdminClient {
     return ServerConnection.open(addresses.getFirst(), Conversions.toConnectionOptions(options));
   }
 
-  <R extends Reply> R callServer(ClusterRequest request, Class<R> replyType) {
+  <R extends Reply> R callServer(Request request, Class<R> replyType) {
     for (int attempt = 1; ; attempt++) {
       try (ServerConnection connection = openConnection()) {
         return connection.call(request, replyType);

@@ -64,6 +64,7 @@ final class RoleTest {
             new InspectRequest.GetStatus(),
             new InspectRequest.GetLocks(1),
             new ClusterRequest.Split(5),
+            new ClusterRequest.TransferLeader(1, 1),
             new ClusterRequest.Feed(0, new FeedRequest.SetRetention(0, false)),
             new ClusterRequest.FinalizeUpgrade(2),
             new ClusterRequest.Join("a", "127.0.0.1:1"))) {

@@ -75,6 +75,11 @@ public sealed interface ClusterRequest extends Request {
   @Tag(41)
   record FinalizeUpgrade(int clusterVersion) implements ClusterRequest {}
 
+  /** Makes a voter the leader of {@code groupId}. The reply is {@link Reply.Ok} once it is. */
+  @Tag(47)
+  @Since(ClusterVersions.THIRD)
+  record TransferLeader(int groupId, int serverId) implements ClusterRequest {}
+
   /**
    * Addresses the change feed of the shard that starts at {@code firstSlot}. The reply is {@link
    * ClusterReply.Feed}.

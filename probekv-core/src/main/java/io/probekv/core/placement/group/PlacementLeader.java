@@ -8,6 +8,7 @@ import io.probekv.core.placement.planner.LoadModel;
 import io.probekv.core.placement.planner.LoadPlanner;
 import io.probekv.core.placement.planner.RepairPlanner;
 import io.probekv.core.placement.planner.ReportTable;
+import io.probekv.core.placement.planner.RequestedTransfers;
 import io.probekv.core.placement.report.ReportIntervals;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.ErrorCode;
@@ -120,6 +121,8 @@ public final class PlacementLeader {
       reply = setServerState(change, retry);
     } else if (forwarded.request() instanceof ClusterRequest.Split split) {
       reply = splitPlanner.requestSplit(split.slot());
+    } else if (forwarded.request() instanceof ClusterRequest.TransferLeader transfer) {
+      reply = new RequestedTransfers(reports, actions).requestTransfer(group.getMap(), transfer);
     } else if (forwarded.request() instanceof ClusterRequest.FinalizeUpgrade upgrade) {
       reply = finalizer.finalizeVersion(forwarded.requestId(), upgrade.clusterVersion(), retry);
     }

@@ -1,0 +1,45 @@
+package io.probekv.core.placement.planner;
+
+import io.probekv.core.placement.map.IndexedMap;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ShardInfo;
+import org.jspecify.annotations.Nullable;
+
+/** The leadership transfers that an operator requests. The planners may later undo them. */
+public final class RequestedTransfers {
+  private final ReportTable reports;
+  private final ActionTable actions;
+
+  public RequestedTransfers(ReportTable reports, ActionTable actions) {
+    this.reports = reports;
+    this.actions = actions;
+  }
+
+  /** Starts the transfer if possible. Returns null until {@code map} shows the new leader. */
+  public @Nullable Reply requestTransfer(ClusterMap map, ClusterRequest.TransferLeader request) {
+    int serverId = request.serverId();
+    ShardInfo group = new IndexedMap(map).findGroup(request.groupId());
+    if (group == null) {
+      return Reply.Failure.of(ErrorCode.ERR, "shard " + request.groupId() + " does not exist");
+    }
+    if (!group.replicas().contains(serverId)) {
+      return Reply.Failure.of(
+          ErrorCode.ERR,
+          "server %d is not among the voters %s of shard %d"
+              .formatted(serverId, group.replicas(), group.id()));
+    }
+    if (!reports.isUp(serverId)) {
+      return Reply.Failure.of(ErrorCode.UNAVAILABLE, "server " + serverId + " is down");
+    }
+    if (group.leaderHint() == serverId) {
+      return new Reply.Ok();
+    }
+    if (!actions.hasAction(group.id()) && reports.getCurrentVoters(group).contains(serverId)) {
+      actions.startTransfer(group, serverId, "an operator has requested it");
+    }
+    return null;
+  }
+}
