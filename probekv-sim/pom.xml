@@ -28,8 +28,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Empty by default, which selects Maven's JVM. -->
-          <jvm>${probekv.sim.jvm}</jvm>
           <forkCount>1</forkCount>
           <argLine>-XX:+UseParallelGC</argLine>
           <properties>

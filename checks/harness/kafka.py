@@ -9,10 +9,6 @@ from checks.harness.java import QUICK_JIT_OPTION, get_root_directory
 from checks.harness.local_cluster import CommandProcess, LocalCluster
 from checks.harness.script import require_setup, wait_until
 
-BUILD_COMMAND = (
-    "mvn --batch-mode --quiet -f ../pom.xml -Pcheckout,kafka -pl kafka -am -Dquick -Dmaven.test.skip package"
-)
-
 
 class KafkaExample:
     """Runs a broker on BASE_PORT + 150, and the programs of examples/kafka."""
@@ -25,8 +21,7 @@ class KafkaExample:
         self.arguments = [cluster.addresses, self.address, "payments", prefix]
 
     def __enter__(self) -> Self:
-        # Scripts that run in parallel share the checkout.
-        subprocess.run(["flock", "pom.xml", *BUILD_COMMAND.split()], cwd=self.directory, check=True, stdout=sys.stderr)
+        subprocess.run([self.directory.parent / "build", "kafka"], check=True, stdout=sys.stderr)
         controller = f"127.0.0.1:{self.cluster.base_port + 151}"
         settings = {
             "process.roles": "broker,controller",

@@ -9,6 +9,7 @@ import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from enum import StrEnum
+from functools import cache
 from pathlib import Path
 
 from checks.harness.script import HOLDS_EXIT_CODE, SHOWS_EXIT_CODE
@@ -47,6 +48,13 @@ def get_verdict(exit_code: int | None, output: str) -> Verdict:
     return {HOLDS_EXIT_CODE: Verdict.HOLDS, SHOWS_EXIT_CODE: Verdict.SHOWS}.get(exit_code, Verdict.SETUP)
 
 
+@cache
+def get_idle_command() -> list[str]:
+    """Returns the prefix of a command that every other process preempts, so that it cannot cause their timeouts."""
+    command = ["chrt", "--idle", "0"]
+    return ["nice", "-n", "19"] if subprocess.run([*command, "true"], check=False).returncode else command
+
+
 def get_timeout_seconds(assignment: Assignment) -> float:
     """A job that gets fewer CPUs than it declares, or only idle time, takes longer."""
     job = assignment.job
@@ -63,7 +71,7 @@ def run_job(
     command = [
         *("taskset", "-c", ",".join(map(str, assignment.cpus))),
         *(sys.executable, "-m", "checks.runner.supervisor", str(report_path), str(get_timeout_seconds(assignment))),
-        *(["chrt", "--idle", "0"] if job.cpus == 0 else []),
+        *(get_idle_command() if job.cpus == 0 else []),
         *([sys.executable] if job.path.suffix == ".py" else []),
         *(str(job.path), launcher, str(assignment.base_port), *options),
     ]
