@@ -33,6 +33,7 @@ class Server:
         self.blocked_peers_file = cluster.root / f"blocked-{number}"
         self.log_file = cluster.root / f"server-{number}.log"
         self.loop_count, self.heap_mb, self.is_mounted = 1, 512, False
+        self.java_options = ""
         # The value of a flag is None.
         self.options: dict[str, object] = {}
         self.environment: dict[str, str] = {}
@@ -56,7 +57,9 @@ class Server:
         ]
         # Release 1.1.0 records a cluster's growth there. A new directory for each start emulates a restored machine.
         overrides = {"XDG_STATE_HOME": tempfile.mkdtemp(dir=self.cluster.root), **self.environment, **environment}
-        variables = create_environment(f"-Xms{self.cluster.initial_heap_mb}m -Xmx{self.heap_mb}m", overrides)
+        variables = create_environment(
+            f"-Xms{self.cluster.initial_heap_mb}m -Xmx{self.heap_mb}m{self.java_options}", overrides
+        )
         with self.log_file.open("ab") as log:
             self.process = subprocess.Popen(
                 list(map(str, command)), stdout=log, stderr=log, cwd=self.cluster.root, env=variables
@@ -222,6 +225,11 @@ class ProcessCluster:
 
     def get_status(self, connect: str | None = None) -> Any:
         return parse_status(self.run_checked("status", "--json", connect=connect))
+
+    def choose_leader(self, shard_id: int, server_id: int, connect: str | None = None) -> None:
+        """Needs --no-balancing to last."""
+        if {shard["id"]: shard["leader_id"] for shard in self.get_status(connect)["shards"]}[shard_id] != server_id:
+            self.run_checked("transfer-leader", "--shards", shard_id, "--server", server_id, connect=connect)
 
     def list_unhealthy_shards(self, connect: str | None = None) -> list[dict[str, Any]]:
         return [

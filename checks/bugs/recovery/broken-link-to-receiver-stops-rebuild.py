@@ -5,17 +5,16 @@
 --control leaves the link intact.
 """
 from checks.harness.process_cluster import ProcessCluster, write_keys
-from checks.harness.script import IS_CONTROL, require_setup, run_script, wait_until
+from checks.harness.script import IS_CONTROL, run_script, wait_until
 
 
 def run_scenario():
     with ProcessCluster("abc", 3, "--no-balancing", "--rebuild-delay-ms", "5000") as cluster:
         cluster.join_server("c")
         write_keys(cluster[1], "committed")
-        shards = cluster.get_status()["shards"]
-        leader_id = require_setup(
-            next((shard["leader_id"] for shard in shards if shard["leader_id"] not in (3, shards[0]["leader_id"])), None),
-            "only server 3 and the placement leader lead shards")
+        leader_id = 1
+        cluster.choose_leader(0, 2)
+        cluster.choose_leader(1, leader_id)
         if not IS_CONTROL:
             cluster[leader_id].block_peers([4])
             cluster[4].block_peers([leader_id])

@@ -15,11 +15,6 @@ final class RequestedTransferTest {
   private final PlacementFixture fixture = new PlacementFixture(1, 3, 3);
   private final SimCluster cluster = fixture.cluster;
 
-  /** The placement leader takes a server for down until its first report. */
-  RequestedTransferTest() {
-    fixture.simulator.runForMs(2000);
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
   void eachVoterBecomesTheLeaderInTurn(int groupId) {
@@ -38,16 +33,19 @@ final class RequestedTransferTest {
 
   @Test
   void stoppedServerGetsNoLeadership() {
+    fixture.simulator.runForMs(2000);
     int leaderId = cluster.getLeaderId(1);
     int followerId = leaderId == 1 ? 2 : 1;
     cluster.getServer(followerId).kill();
     fixture.simulator.runForMs(5000);
 
-    assertFailure(requestTransfer(1, followerId), ErrorCode.UNAVAILABLE, "is down");
+    assertFailure(requestTransfer(1, followerId), ErrorCode.UNAVAILABLE, "no recent report");
     assertThat(cluster.getLeaderId(1)).isEqualTo(leaderId);
   }
 
   private Reply requestTransfer(int groupId, int serverId) {
+    // A new placement leader has no reports. The command repeats its request instead.
+    fixture.simulator.runForMs(2000);
     return fixture.sendRequest(new ClusterRequest.TransferLeader(groupId, serverId));
   }
 

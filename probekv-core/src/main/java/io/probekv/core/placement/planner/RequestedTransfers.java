@@ -32,7 +32,7 @@ public final class RequestedTransfers {
               .formatted(serverId, group.replicas(), group.id()));
     }
     if (!reports.isUp(serverId)) {
-      return Reply.Failure.of(ErrorCode.UNAVAILABLE, "server " + serverId + " is down");
+      return Reply.Failure.of(ErrorCode.UNAVAILABLE, "the placement leader has no recent report of server " + serverId);
     }
     if (group.leaderHint() == serverId) {
       return new Reply.Ok();
