@@ -112,8 +112,8 @@ public final class SimPayments {
   }
 
   /**
-   * Returns a balance in decimal, or null if {@code key} does not exist. It adds the stripes without
-   * the product's arithmetic, so it is right only in a cluster that has accepted no loss.
+   * Returns a balance in decimal, or null if {@code key} does not exist. It adds the stripes
+   * without the product's arithmetic, so it is right only in a cluster that has accepted no loss.
    */
   public static byte @Nullable [] readBalance(
       ClusterMap map, IntFunction<SimServer> serverLookup, Key key) {

@@ -10,9 +10,9 @@ import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.cluster.SimConnection;
+import io.probekv.sim.cluster.SimTransaction;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import io.probekv.sim.cluster.SimTransaction;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,7 +39,10 @@ class BalanceTest {
     SimCluster cluster = fixture.cluster;
     assertThat(cluster.getLeaderId(1)).isEqualTo(cluster.getLeaderId(2));
     for (int shardId : new int[] {1, 2}) {
-      commitRepeatedly(fixture.simulator, cluster.openConnection(6), new Write.Add(cluster.findKey(shardId, "hot"), 1, Write.NO_FLOOR));
+      commitRepeatedly(
+          fixture.simulator,
+          cluster.openConnection(6),
+          new Write.Add(cluster.findKey(shardId, "hot"), 1, Write.NO_FLOOR));
     }
     fixture.simulator.runForMs(50_000);
     assertThat(cluster.getLeaderId(1)).isNotEqualTo(cluster.getLeaderId(2));
@@ -75,7 +78,8 @@ class BalanceTest {
     SimCluster cluster = fixture.cluster;
     for (int shardId = 1; shardId <= 3; shardId++) {
       Key key = cluster.findKey(shardId, "hot");
-      Write write = hasStripes ? SimTransaction.createPut(key, "1") : new Write.Add(key, 1, Write.NO_FLOOR);
+      Write write =
+          hasStripes ? SimTransaction.createPut(key, "1") : new Write.Add(key, 1, Write.NO_FLOOR);
       commitRepeatedly(fixture.simulator, cluster.openConnection(9), write);
     }
     fixture.waitUntil(

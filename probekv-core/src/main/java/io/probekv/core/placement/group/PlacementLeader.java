@@ -122,7 +122,9 @@ public final class PlacementLeader {
     } else if (forwarded.request() instanceof ClusterRequest.Split split) {
       reply = splitPlanner.requestSplit(split.slot());
     } else if (forwarded.request() instanceof ClusterRequest.TransferLeader transfer) {
-      reply = new RequestedTransfers(reports, actions).requestTransfer(group.getMap(), transfer);
+      reply =
+          new RequestedTransfers(loop.getServerId(), reports, actions)
+              .requestTransfer(group.getMap(), transfer);
     } else if (forwarded.request() instanceof ClusterRequest.FinalizeUpgrade upgrade) {
       reply = finalizer.finalizeVersion(forwarded.requestId(), upgrade.clusterVersion(), retry);
     }

@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The leadership transfers that an operator requests. The planners may later undo them. */
 public final class RequestedTransfers {
+  private final int placementLeaderId;
   private final ReportTable reports;
   private final ActionTable actions;
 
-  public RequestedTransfers(ReportTable reports, ActionTable actions) {
+  public RequestedTransfers(int placementLeaderId, ReportTable reports, ActionTable actions) {
+    this.placementLeaderId = placementLeaderId;
     this.reports = reports;
     this.actions = actions;
   }
@@ -31,8 +33,13 @@ public final class RequestedTransfers {
           "server %d is not among the voters %s of shard %d"
               .formatted(serverId, group.replicas(), group.id()));
     }
+    if (group.id() == ClusterMap.PLACEMENT_GROUP_ID && serverId == placementLeaderId) {
+      // A new placement leader has no reports yet.
+      return new Reply.Ok();
+    }
     if (!reports.isUp(serverId)) {
-      return Reply.Failure.of(ErrorCode.UNAVAILABLE, "the placement leader has no recent report of server " + serverId);
+      return Reply.Failure.of(
+          ErrorCode.UNAVAILABLE, "the placement leader has no recent report of server " + serverId);
     }
     if (group.leaderHint() == serverId) {
       return new Reply.Ok();
