@@ -97,7 +97,8 @@ At 400 servers, the peak fell from 2.4 million to 29,000 a second, and all had t
 The pairs of a lasting wait keep growing, because the rotation visits each peer.
 
 A collector gets and answers ten reports a second from each server: 10,000 of about 400 bytes at 1,000 servers, while no shard serves. It has a connection to each, like the placement leader.
-A cold start also reads the unapplied log twice, once for this and once to replay it. That cost is not measured. A server whose peers answer with the time within 50 ms reads nothing, and any other stops when it has the time.
+A cold start also reads the unapplied log twice, once for this and once to replay it. With three processes and logs of 48 to 80 MB on a shared machine, all shards served after 5.2, 4.7 and 5.5 s,
+and with 1.1.0 after 5.9, 5.6 and 5.1 s. Larger logs are not measured. A server whose peers answer with the time within 50 ms reads nothing, and any other stops when it has the time.
 
 ## With servers of 1.1.0
 
@@ -116,7 +117,7 @@ and the map, and only if it is not waiting. So the five cases remain possible fo
 `bin/simulate restarts` lets two voters outlive the other servers, damages one's disk, restarts random subsets with wrong clocks, and checks the feed's order. It also fails if servers wait although every shard has a leader.
 The earlier fault simulation had no such checker, and its disk faults kept the `clock` file.
 
-With the previous rule, 49 of 100 seeds have a wrong order and 23 a needless wait. With the new one, 600 seeds from 0 pass. Each test of `ColdStartTest` fails with the previous rule, and that of the split also fails if unapplied splits are ignored.
+With the previous rule, 49 of 100 seeds have a wrong order and 23 a needless wait. With the new one, 1,100 seeds pass. Each test of `ColdStartTest` fails with the previous rule, and that of the split also fails if unapplied splits are ignored.
 
 **Wrong guesses.** The first rule asked whether the best log could win an election among the reporting servers. That waits for the second of two voters, which the previous rule did not.
 The first test of the split passed its wait by accident, because the recovering replica had already forked the child.
