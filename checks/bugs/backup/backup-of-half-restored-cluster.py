@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=35
 
 """Backup refuses a half-restored cluster. The control starts the backup after the interrupted restore, and not before it."""
 import time

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=2.5 seconds=65
 
 """A backup that fails before it has anything to resume must not keep a lease. 64 leases refuse every backup.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1 seconds=25
 
 """After `restore --allow-partial`, the target holds the incomplete restore too, so `backup` must refuse it.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=0.5 seconds=10
 
 """Only its owner can read a backup. FILE.partial exists, empty and with mode 0666; the control omits it."""
 from pathlib import Path

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=2 seconds=65
 
 """Restore must load an intact backup. docs/backup.md: "Changes beyond 64 MiB are sorted" in --temp-dir.
 

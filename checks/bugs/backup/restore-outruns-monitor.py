@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=2 seconds=25
 
 """`restore` succeeds on a target that has space for the data, also if a shard's keys exceed its share of the feed's space.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1 seconds=25
 
 """`restore --resume` must not report an application's writes when only the earlier run has written.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1 seconds=15
 
 """An application's writes during a restore must be kept, and must fail the restore.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1 seconds=15
 
 """`backup --continuous` resumes with the same command, also while a `restore --prefix` is unfinished.
 

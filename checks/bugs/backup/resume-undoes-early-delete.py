@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=0.5 seconds=15
 
 """`restore --resume` fails if an application has set and deleted a key that the interrupted run had not loaded.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=2 seconds=20
 
 """A refused `backup --continuous` on an old copy of a directory must not stop the running backup of the original.
 

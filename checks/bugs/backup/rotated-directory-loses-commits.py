@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1 seconds=20
 
 """A continuous backup must have every commit up to the time that it reports as restorable.
 

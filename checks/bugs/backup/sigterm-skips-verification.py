@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=0.5 seconds=15
 
 """A resumed continuous backup that is stopped during its verification must not report a restorable range.
 No stop ends with the exit code of the signal.

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=25
 
 """An interrupted restore that continues must not make the run that has resumed it fail.
 

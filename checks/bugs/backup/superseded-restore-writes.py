@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=2 seconds=60
 
 """Once `restore --resume` has succeeded, the interrupted run must not change the cluster.
 

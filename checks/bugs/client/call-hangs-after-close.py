@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1.5 memory_gb=1 seconds=50
 
 """A call that races with ProbeKvClient.close() must end, with a result or an error.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=20
 
 """Cancel or orTimeout on a future, before the commit is sent, must roll the transaction back."""
 from checks.harness.java import JavaProgram

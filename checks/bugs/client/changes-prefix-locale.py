@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=25
 
 """`changes --prefix` with a non-ASCII prefix must print the matching commits, or else fail."""
 import json, subprocess, threading

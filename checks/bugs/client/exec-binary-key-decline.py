@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=10
 
 """A false IFABSENT in TXN.EXEC must give CONDITION_FAILED, also if the keys are not UTF-8."""
 import time

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=15
 
 """A repeated execute must not report "not committed" for a payment whose record is COMMITTED."""
 from checks.harness.java import JavaProgram

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=2 seconds=45
 
 """A subscription must never deliver the commits of another cluster that is among its seeds."""
 import signal, threading, time

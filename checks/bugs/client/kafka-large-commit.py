@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=2.5 seconds=40
 
 """The Kafka example must publish a payout to 25,000 accounts, and what follows it."""
 import re, time

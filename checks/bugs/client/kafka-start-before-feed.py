@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1 seconds=50
 
 """The Kafka publisher must start once the operator has followed its advice to turn the feed on.
 

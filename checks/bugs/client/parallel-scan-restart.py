@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=20
 
 """Slot ranges that one transaction scans in parallel must survive the restart of one server."""
 import signal, time

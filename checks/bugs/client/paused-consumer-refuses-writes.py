@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=3 memory_gb=2 seconds=50
 
 """A feed consumer that stops reading must not make the server refuse other clients' transactions."""
 import urllib.request

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=3 memory_gb=2.5 seconds=25
 
 """One transaction within the limits must not stop the servers for other clients."""
 from collections import Counter

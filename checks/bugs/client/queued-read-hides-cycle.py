@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=3 memory_gb=1.5 seconds=15
 
 """A cycle through a queued parallel read must break within 2 s, also while earlier reads complete.
 

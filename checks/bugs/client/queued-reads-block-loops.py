@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=3 memory_gb=2 seconds=25
 
 """Transactions whose parallel reads wait for a lock must not stop the servers for other clients.
 

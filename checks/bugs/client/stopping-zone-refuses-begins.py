@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=3 memory_gb=2.5 seconds=20
 
 """Two stopping servers of one zone must not keep attracting the new transactions that they refuse.
 

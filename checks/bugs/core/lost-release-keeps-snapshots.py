@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=35
 
 """The only open scan of a cluster survives the loss of its shard's leader.
 

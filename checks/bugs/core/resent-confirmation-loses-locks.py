@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=30
 
 """A transaction without writes must not be told that it lost its locks because its own confirmation was resent.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=3 memory_gb=1.5 seconds=35
 
 """A condition on a striped counter must behave like one on a plain key, which takes a shared lock.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=3 memory_gb=1.5 seconds=10
 
 """A withdrawn commit's ADDMIN must wait for a pending debit, but its intent has no edge to that holder.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=3 memory_gb=1.5 seconds=35
 
 """Permits do not limit an upgrade storm whose transactions begin with IDEMPOTENCY.
 

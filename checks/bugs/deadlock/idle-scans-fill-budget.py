@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1 seconds=15
 
 """The idle scans of one connection must not make the server refuse a light connection's writes.
 

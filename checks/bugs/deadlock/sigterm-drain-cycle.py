@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=3 memory_gb=1.5 seconds=20
 
 """A graceful stop must let transactions finish that lock two keys in two requests.
 

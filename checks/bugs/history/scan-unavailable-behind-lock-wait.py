@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=15
 
 """On a healthy cluster, a scan of keys that nobody locks or writes does not get UNAVAILABLE.
 

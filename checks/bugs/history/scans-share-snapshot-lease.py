@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=20
 
 """A scan survives the loss of one server, although another scan with the same snapshot timestamp has ended.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=20
 
 """After a command with a token gets an error, the transaction has ended: its locks are free and it cannot commit.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=25
 
 """The victim of a deadlock is its youngest member, and a retry eventually wins, whatever the wall clocks say.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=10
 
 """A pipelined plain command gets LOCK_TIMEOUT only after a lock wait of its own.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=0.5 seconds=15
 
 """A server must load a ca.crt that an editor saved as "UTF-8 with BOM", as the commands do.
 

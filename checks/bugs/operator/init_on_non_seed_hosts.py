@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=3 memory_gb=3 seconds=75
 
 """`init` on each host founds one cluster, also if some hosts are not seeds.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=0.5 seconds=15
 
 """Once a transaction is 5 s old and blocks another, `status` names it and `status --check` fails.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1 seconds=20
 
 """`status` must name a transaction that is 5 s old and blocks another.
 

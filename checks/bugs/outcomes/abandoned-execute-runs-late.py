@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=25
 
 """One call of execute applies at most once if its record TTL is longer than its timeout, as docs/client-guide.md advises.
 

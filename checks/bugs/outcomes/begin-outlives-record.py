@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=15
 
 """Two copies of the TXN.BEGIN IDEMPOTENCY payment of docs/resp.md, 0.5 s apart and with a record that expires after 5 s, apply once.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=15
 
 """After a TXN.EXEC got TXN_TIMEOUT ("not committed", not retryable), no copy of it may commit.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=0.5 seconds=5
 
 """A key that is reused with another request digest gets IDEMPOTENCY_MISMATCH. The control uses runIdempotent."""
 from checks.harness.local_cluster import LocalCluster

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=2 seconds=55
 
 """A subscription and a continuous backup get every commit of their cluster, although one seed belongs to another cluster.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=20
 
 """One call of execute or runIdempotent applies at most once, and an error other than OUTCOME_UNKNOWN means "not committed".
 

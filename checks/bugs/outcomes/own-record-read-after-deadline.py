@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=0.5 seconds=15
 
 """Copies of a runTransaction with withIdempotent and withRecordTtl that start within half of the TTL apply at most once.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1 seconds=45
 
 """An application's write during a restore is kept, and fails the restore.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=20
 
 """A TXN.EXEC that waited in a paused server's socket must not apply after its resend's record has expired.
 

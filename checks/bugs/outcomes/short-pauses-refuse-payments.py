@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=3 memory_gb=0.5 seconds=20
 
 """Short pauses of a server must not make it refuse new payments as too old.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=2 seconds=50
 
 """A commit that starts after a restart is ordered after every commit that was acknowledged before it.
 

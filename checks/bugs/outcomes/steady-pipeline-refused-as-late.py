@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=3 memory_gb=1 seconds=15
 
 """A new TXN.EXEC that is answered well within its window commits, however long its connection has had back pressure.
 

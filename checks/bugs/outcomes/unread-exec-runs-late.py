@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=0.5 seconds=10
 
 """A TXN.EXEC that back pressure keeps in a server's socket does not apply after its resend's record has expired.
 

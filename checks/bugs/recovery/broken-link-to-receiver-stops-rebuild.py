@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1 seconds=80
 
 """A dead server must be rebuilt although the link between a shard's leader and the zone's only other server is broken.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1 seconds=15
 
 """A server that stopped before it learned of a finalization must start with a release that needs the new cluster version.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=70
 
 """The keys that `status` reports in a parent that missed a split must not be deleted while they are the child's last copy.
 

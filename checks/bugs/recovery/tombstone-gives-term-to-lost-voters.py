@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=2 seconds=95
 
 """Voters of a lost log must not replace the log that `accept-loss` resumed.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=3 memory_gb=2 seconds=45
 
 """A restarted process must restore a shard's quorum, also if it missed two splits and a part of its drain or rebuild.
 

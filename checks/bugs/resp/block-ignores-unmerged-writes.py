@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=0.5 seconds=5
 
 """A command in a MULTI block must see every earlier write of the block.
 

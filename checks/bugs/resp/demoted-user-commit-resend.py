@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=0.5 seconds=10
 
 """A resent TXN.COMMIT must not get an error that means "not committed" if the first one committed.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=3 memory_gb=1.5 seconds=25
 
 """A TXN.EXEC that reaches a server that restarts on one CPU gets its reply long after its TIMEOUT plus 250 ms.
 

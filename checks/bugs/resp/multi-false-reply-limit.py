@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=15
 
 """A MULTI block within every documented limit runs."""
 from checks.harness.local_cluster import LocalCluster

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=3 memory_gb=1.5 seconds=25
 
 """A counter's plain ADD commands must not time out behind readers that each hold its lock for under half of their 1.3 s.
 

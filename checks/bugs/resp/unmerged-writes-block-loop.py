@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=3 memory_gb=0.5 seconds=10
 
 """One valid MULTI block of 2 MB must not block a server's event loop.
 

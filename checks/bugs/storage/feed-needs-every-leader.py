@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1 seconds=25
 
 """A polling consumer gets every commit of a healthy cluster, also if it cannot connect to one of three servers for a while.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=0.5 seconds=20
 
 """A last log segment whose blocks read as zeros is not noticed after a reboot, and a lone server serves without its commits.
 
