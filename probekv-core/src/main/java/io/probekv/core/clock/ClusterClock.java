@@ -229,7 +229,7 @@ public final class ClusterClock {
     Collection<Integer> targetIds = isNewCluster ? listPeers() : startPollRound();
     ClockReading request = createReading(true);
     targetIds.forEach(serverId -> loop.send(serverId, request));
-    if (isQuorumAlone()) {
+    if (isSoleVoter()) {
       tryPublishWallClock(readWallClockMicros());
     }
   }
@@ -334,7 +334,7 @@ public final class ClusterClock {
         isNewCluster ? null : poll.createReport(serverLogs));
   }
 
-  private boolean isQuorumAlone() {
+  private boolean isSoleVoter() {
     List<Integer> alone = List.of(loop.getServerId());
     return router.getClusterMap().listGroups().stream()
         .anyMatch(group -> group.replicas().equals(alone));

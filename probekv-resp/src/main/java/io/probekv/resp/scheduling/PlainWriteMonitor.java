@@ -46,12 +46,12 @@ final class PlainWriteMonitor {
   private final Queue<JobEntry> entries;
 
   /** The only key of a write that was just given up. */
-  private final SuspectKeys lockedKeys = new SuspectKeys(200);
+  private final RecentlyBlockedKeys lockedKeys = new RecentlyBlockedKeys(200);
 
-  private final SuspectKeys suspectKeys = new SuspectKeys(1_000);
+  private final RecentlyBlockedKeys suspectKeys = new RecentlyBlockedKeys(1_000);
 
   /** The keys of writes for which a lock holder was aborted. Its retry must not be. */
-  private final SuspectKeys holderAbortKeys = new SuspectKeys(60_000);
+  private final RecentlyBlockedKeys holderAbortKeys = new RecentlyBlockedKeys(60_000);
 
   /** Saves a search of the queue for each refusal. */
   private @Nullable JobEntry delayedEntry;

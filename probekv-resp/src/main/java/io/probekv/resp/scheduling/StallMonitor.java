@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class StallMonitor {
   static final long MAX_DELAY_MS = 200;
 
-  /** Applies to a command with one of the {@link SuspectKeys}. */
+  /** Applies to a command with one of the {@link RecentlyBlockedKeys}. */
   static final long MAX_SUSPECT_DELAY_MS = 50;
 
   /**
@@ -66,7 +66,7 @@ final class StallMonitor {
   private final CommandQuota quota;
   private final BooleanSupplier hasUnreadInput;
   private final Runnable onChecked;
-  private final SuspectKeys suspectKeys = new SuspectKeys(1_000);
+  private final RecentlyBlockedKeys suspectKeys = new RecentlyBlockedKeys(1_000);
   private final PlainWriteMonitor plainWrites;
   private final StallBudget budget = new StallBudget();
   private boolean checkScheduled;

@@ -106,11 +106,11 @@ final class Format1 {
 
   @Tag(5)
   private record Forget(
-      @Fixed long timestamp, int[] silentShardIds, long[] unresolvedStartTimestamps)
+      @Fixed long timestamp, int[] unresponsiveShardIds, long[] unresolvedStartTimestamps)
       implements Command {
     @Override
     public ShardCommand upgrade() {
-      return new ShardCommand.Forget(timestamp, silentShardIds, unresolvedStartTimestamps);
+      return new ShardCommand.Forget(timestamp, unresponsiveShardIds, unresolvedStartTimestamps);
     }
   }
 

@@ -159,7 +159,7 @@ final class OutcomeLedger {
                 .filter(timestamp -> !mayHaveForgotten(timestamp)));
     forgottenTimestamp = Math.max(forgottenTimestamp, command.timestamp());
     newestStartTimestamps.values().removeIf((long timestamp) -> timestamp < forgottenTimestamp);
-    IntOpenHashSet unresponsive = new IntOpenHashSet(command.silentShardIds());
+    IntOpenHashSet unresponsive = new IntOpenHashSet(command.unresponsiveShardIds());
     LongOpenHashSet unresolved = new LongOpenHashSet(command.unresolvedStartTimestamps());
     for (Iterator<Chunk> iterator = chunks.iterator(); iterator.hasNext(); ) {
       Chunk chunk = iterator.next();

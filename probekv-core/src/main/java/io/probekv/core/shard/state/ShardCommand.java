@@ -143,7 +143,7 @@ public sealed interface ShardCommand {
    * has one of these participants or start timestamps.
    */
   @Tag(5)
-  record Forget(@Fixed long timestamp, int[] silentShardIds, long[] unresolvedStartTimestamps)
+  record Forget(@Fixed long timestamp, int[] unresponsiveShardIds, long[] unresolvedStartTimestamps)
       implements ShardCommand {}
 
   /** Moves the slots from {@code splitSlot} on, in which nothing is locked, to a new shard. */

@@ -9,7 +9,7 @@ import java.util.Set;
  * shard reports a wait only after 250 ms, and without these every later waiter would stall the
  * connection for as long. Only hashes are kept, which bounds the memory.
  */
-final class SuspectKeys {
+final class RecentlyBlockedKeys {
 
   private static final int MAX_KEY_COUNT = 1_024;
 
@@ -18,7 +18,7 @@ final class SuspectKeys {
 
   private final long lifetimeMs;
 
-  SuspectKeys(long lifetimeMs) {
+  RecentlyBlockedKeys(long lifetimeMs) {
     this.lifetimeMs = lifetimeMs;
   }
 
