@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AsyncTransaction implements TransactionWriter, AutoCloseable {
   private final TransactionOptions options;
-  private final Attempt attempt;
+  private final TransactionAttempt attempt;
   private final WriteBuffer buffer = new WriteBuffer();
 
   /** Null unless a {@link Call} commits and retries this transaction. */
@@ -45,7 +45,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
   private boolean ended;
 
   private AsyncTransaction(
-      TransactionOptions options, Attempt attempt, @Nullable LockPlanner lockPlanner) {
+      TransactionOptions options, TransactionAttempt attempt, @Nullable LockPlanner lockPlanner) {
     this.options = options;
     this.attempt = attempt;
     this.lockPlanner = lockPlanner;
@@ -58,7 +58,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
             .withMaxAttempts(1)
             .withIdempotent(false)
             .createRetryPolicy(loop.getNowMicros(), null);
-    Attempt attempt = new Attempt(loop, options, retries);
+    TransactionAttempt attempt = new TransactionAttempt(loop, options, retries);
     if (options.hasTimeout()) {
       attempt.startDeadlineTimer();
     }
@@ -70,7 +70,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
       ClientLoop loop, TransactionOptions options, RetryPolicy retries) {
     return new AsyncTransaction(
         options,
-        new Attempt(loop, options, retries),
+        new TransactionAttempt(loop, options, retries),
         new LockPlanner(loop.getUpgradeStatistics(), options.label()));
   }
 
@@ -244,7 +244,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
     rollback();
   }
 
-  Attempt getAttempt() {
+  TransactionAttempt getAttempt() {
     return attempt;
   }
 

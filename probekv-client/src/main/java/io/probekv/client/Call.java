@@ -206,7 +206,7 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
     functionReturned = true;
     value = returnedValue;
     functionFailure = failure;
-    Attempt attempt = transaction.getAttempt();
+    TransactionAttempt attempt = transaction.getAttempt();
     if (failure instanceof ProbeKvException abort && abort.isRetryable()) {
       attempt.stop(Conversions.toFailure(abort));
     }
@@ -218,7 +218,7 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
         attempt.getOutcome(), (committed, error) -> guardTask(() -> finishAttempt(attempt)).run());
   }
 
-  private void finishAttempt(Attempt attempt) {
+  private void finishAttempt(TransactionAttempt attempt) {
     Throwable failure =
         attempt.isValidated() && functionFailure != null ? functionFailure : attempt.getFailure();
     if (failure == null) {
@@ -314,7 +314,7 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
   }
 
   /** Fails the call with {@code decline}, unless an earlier attempt may have committed. */
-  private void declineCall(Attempt attempt, Throwable decline) {
+  private void declineCall(TransactionAttempt attempt, Throwable decline) {
     if (attempt.isConclusive() || !retries.isOutcomeUnknown()) {
       endCall(decline);
     } else {

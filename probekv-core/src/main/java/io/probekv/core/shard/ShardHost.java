@@ -161,7 +161,7 @@ public final class ShardHost {
     if (message instanceof ShardMessage.ReadSnapshot read && pins.tryReadKeys(read)) {
       return;
     }
-    if (message instanceof ShardMessage.Release release) {
+    if (message instanceof ShardMessage.ReleaseLocks release) {
       pins.releasePins(release.txnId());
     } else if (message instanceof ShardMessage.OwnerReport report) {
       pins.handleOwnerReport(report);

@@ -52,7 +52,7 @@ final class CounterUsage {
   private long lastCreditMs;
   private long totalCreditCount;
   private double creditsPerSecond;
-  private int spreadCount;
+  private int rateBasedStripeCount;
 
   /** Whether some coordinators lacked the announced count during this period. */
   private boolean isSettling;
@@ -71,12 +71,12 @@ final class CounterUsage {
     periodStartMs = nowMs;
     lastCreditMs = nowMs;
     announcedCount = stripeCount;
-    spreadCount = Math.min(stripeCount, MAX_SPREAD_STRIPE_COUNT);
+    rateBasedStripeCount = Math.min(stripeCount, MAX_SPREAD_STRIPE_COUNT);
     spreadReadBucket = new ReadTokenBucket(stripeCount > 0);
     coveringReadBucket =
         new ReadTokenBucket(
             stripeCount > MAX_SPREAD_STRIPE_COUNT
-                || stripeCount >= computeCoveringCount(map.shards().size()));
+                || stripeCount >= computeAllShardStripeCount(map.shards().size()));
   }
 
   void recordLock() {
@@ -130,7 +130,7 @@ final class CounterUsage {
   void updateTarget(StripeSettings settings, ClusterMap map, long nowMs) {
     double seconds = getPeriodMs(nowMs) / 1000.0;
     int shardCount = map.shards().size();
-    int coveringCount = Math.min(settings.maxStripeCount(), computeCoveringCount(shardCount));
+    int allShardStripeCount = Math.min(settings.maxStripeCount(), computeAllShardStripeCount(shardCount));
     // Each stripe gets about as many credits as the home key.
     double credits =
         (double) creditCount * (isSettling ? 1 : Math.min(announcedCount + 1, shardCount));
@@ -149,22 +149,22 @@ final class CounterUsage {
             : spreadReadBucket.updateTokens(rareReadCount, readCount);
     if (!isSpreadAllowed) {
 
-      spreadCount = 0;
+      rateBasedStripeCount = 0;
     } else if (creditCount > settings.addsPerSecondPerStripe() * seconds) {
       double partCount = Math.ceil(credits / seconds / settings.addsPerSecondPerStripe());
-      spreadCount =
+      rateBasedStripeCount =
           Math.max(
-              spreadCount,
-              computeCoveringCount((int) Math.min(MAX_SPREAD_STRIPE_COUNT + 1, partCount)));
+              rateBasedStripeCount,
+              computeAllShardStripeCount((int) Math.min(MAX_SPREAD_STRIPE_COUNT + 1, partCount)));
     }
     double coveringReadCount =
         Math.min(
             credits / (MIN_ADDS_PER_READ_AND_SHARD * shardCount),
-            seconds * settings.maxStripeReadsPerSecond() / Math.max(1, coveringCount));
+            seconds * settings.maxStripeReadsPerSecond() / Math.max(1, allShardStripeCount));
     targetCount =
         coveringReadBucket.updateTokens(Math.min(rareReadCount, coveringReadCount), readCount)
-            ? coveringCount
-            : Math.min(coveringCount, spreadCount);
+            ? allShardStripeCount
+            : Math.min(allShardStripeCount, rateBasedStripeCount);
     startPeriod(nowMs);
   }
 
@@ -187,7 +187,7 @@ final class CounterUsage {
   }
 
   /** Returns the stripes that put a part into each of {@code rangeCount} equal ranges of slots. */
-  private static int computeCoveringCount(int rangeCount) {
+  private static int computeAllShardStripeCount(int rangeCount) {
     return rangeCount <= 1 ? 0 : 2 * Integer.highestOneBit(rangeCount - 1) - 1;
   }
 }

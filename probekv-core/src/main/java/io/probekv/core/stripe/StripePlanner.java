@@ -162,8 +162,8 @@ public final class StripePlanner {
     long nowMs = loop.getMonotonicMs();
     int stripeCount = stripeCounts.getOrDefault(key, 0);
     OptionalLong homeValue = usage.hasFloor() ? readHomeValue.apply(key) : OptionalLong.empty();
-    boolean needsFunds = homeValue.isPresent() && usage.isNearFloor(homeValue.getAsLong(), nowMs);
-    if (needsFunds) {
+    boolean isBaseValueNearFloor = homeValue.isPresent() && usage.isNearFloor(homeValue.getAsLong(), nowMs);
+    if (isBaseValueNearFloor) {
       // Funding visits the stripes like a read. So a counter that stays near its floor is plain.
       usage.recordLock();
     }
@@ -193,7 +193,7 @@ public final class StripePlanner {
       loop.send(
           loop.getServerId(),
           new StripeMessage.Restripe(loop.getLoopIndex(), key, stripeCount, stripeCount, true));
-    } else if (needsFunds && usableCount > 0) {
+    } else if (isBaseValueNearFloor && usableCount > 0) {
       requestRestripe(key, stripeCount, stripeCount);
     } else if (usage.targetCount != stripeCount
         && !isWithdrawing

@@ -59,7 +59,7 @@ final class MemoryBudgetTest {
             call,
             new RaftMessage.TimeoutNow(1, 1),
             new ShardMessage.Cancel(1, txnId, 1, 1),
-            new ShardMessage.Release(1, txnId));
+            new ShardMessage.ReleaseLocks(1, txnId));
     assertThat(messages).noneMatch(message -> DropPolicy.shouldDrop(message, 1 << 20, memory));
     assertThat(messages)
         .filteredOn(message -> DropPolicy.shouldDrop(message, LIMIT_BYTES / 4, memory))

@@ -193,7 +193,7 @@ public sealed interface ShardMessage extends PeerMessage
    * or has discarded what it read under those locks.
    */
   @Tag(40)
-  record Release(int shardId, TxnId txnId) implements CommitMessage {}
+  record ReleaseLocks(int shardId, TxnId txnId) implements CommitMessage {}
 
   /**
    * Ends a transaction that has no writes or was declined: checks that its locks were never lost,

@@ -65,7 +65,7 @@ final class EarlyReleaseFaults {
             new Envelope(
                 envelope.from(),
                 envelope.to(),
-                new ShardMessage.Release(prepare.shardId(), prepare.txnId())));
+                new ShardMessage.ReleaseLocks(prepare.shardId(), prepare.txnId())));
       }
     }
     return true;

@@ -217,7 +217,7 @@ final class ClusterObserver {
             call.txnId(),
             new ActiveTransaction(cluster.getServer(envelope.from()).getProcess(), new BitSet()));
       }
-    } else if (message instanceof ShardMessage.Release release) {
+    } else if (message instanceof ShardMessage.ReleaseLocks release) {
       releasingTransactions.add(release.txnId());
     } else if (message instanceof ShardMessage.Cancel cancel) {
       activeTransactions.remove(cancel.txnId());

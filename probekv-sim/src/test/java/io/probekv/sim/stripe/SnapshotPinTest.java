@@ -109,7 +109,7 @@ final class SnapshotPinTest extends StripeFixture {
     assertThat(callLeader(createPin(MAX_PIN_COUNT, false)))
         .isInstanceOf(CoordinatorMessage.Pinned.class);
 
-    sendToLeader(new ShardMessage.Release(shardId, SCANNER));
+    sendToLeader(new ShardMessage.ReleaseLocks(shardId, SCANNER));
     simulator.runForMs(10);
     assertThat(callLeader(excess)).isInstanceOf(CoordinatorMessage.Pinned.class);
   }

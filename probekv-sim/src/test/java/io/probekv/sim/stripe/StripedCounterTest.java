@@ -371,7 +371,7 @@ final class StripedCounterTest extends StripeFixture {
     List<?> releases =
         cluster
             .getNetwork()
-            .recordMessages(envelope -> envelope.message() instanceof ShardMessage.Release);
+            .recordMessages(envelope -> envelope.message() instanceof ShardMessage.ReleaseLocks);
     CompletableFuture<Reply> read = beginTransaction().readForUpdate(counter);
     simulator.runForMs(60);
     resumeRequests.run();
@@ -407,7 +407,7 @@ final class StripedCounterTest extends StripeFixture {
     List<Envelope> held = new ArrayList<>();
     cluster
         .getNetwork()
-        .withholdMessages(held, envelope -> envelope.message() instanceof ShardMessage.Release);
+        .withholdMessages(held, envelope -> envelope.message() instanceof ShardMessage.ReleaseLocks);
     SimTransaction settlement = beginTransaction();
     CompletableFuture<Reply> read = settlement.readForUpdate(counter);
     simulator.runForMs(300);

@@ -79,7 +79,7 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
       voter.handleDecision(decide);
     } else if (message instanceof ShardMessage.LockingCall call) {
       handleLockingCall(call);
-    } else if (message instanceof ShardMessage.Release release) {
+    } else if (message instanceof ShardMessage.ReleaseLocks release) {
       releaseUnprepared(release);
     } else if (message instanceof ShardMessage.Cancel cancel) {
       fencer.cancelPrepare(cancel);
@@ -166,7 +166,7 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
     }
   }
 
-  private void releaseUnprepared(ShardMessage.Release release) {
+  private void releaseUnprepared(ShardMessage.ReleaseLocks release) {
     ShardTransaction transaction = registry.findTransaction(release.txnId());
     if (transaction != null && transaction.getPrepare() == null) {
       registry.releaseTransaction(transaction);

@@ -185,7 +185,7 @@ public final class ShardEnvironment {
   public void forwardRelease(int senderId, ShardMessage message, int leaderId) {
     boolean isForwardable =
         (message instanceof ShardMessage.Decide decide && decide.txnId().serverId() == senderId)
-            || (message instanceof ShardMessage.Release release
+            || (message instanceof ShardMessage.ReleaseLocks release
                 && release.txnId().serverId() == senderId);
     if (isForwardable && leaderId != 0 && leaderId != loop.getServerId()) {
       loop.send(leaderId, message);

@@ -410,7 +410,7 @@ public final class Transaction extends TrackedTransaction {
         .getTokens()
         .keySet()
         .forEach(
-            (int shardId) -> context.sendToLeader(new ShardMessage.Release(shardId, getTxnId())));
+            (int shardId) -> context.sendToLeader(new ShardMessage.ReleaseLocks(shardId, getTxnId())));
     end(failure);
   }
 

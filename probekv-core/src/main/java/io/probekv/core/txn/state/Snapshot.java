@@ -136,7 +136,7 @@ public final class Snapshot {
   public void release(Loop loop, TxnId txnId, Reply finalReply, boolean isSessionClosed) {
     for (int i = 0; i < pins.size() + discardedPins.size(); i++) {
       Pin pin = i < pins.size() ? pins.get(i) : discardedPins.get(i - pins.size());
-      loop.send(pin.serverId(), new ShardMessage.Release(pin.shardId(), txnId));
+      loop.send(pin.serverId(), new ShardMessage.ReleaseLocks(pin.shardId(), txnId));
     }
     if (lease != null) {
       lease.onTransactionEnded(finalReply, isSessionClosed);

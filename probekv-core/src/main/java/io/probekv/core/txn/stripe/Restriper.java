@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class Restriper {
   private static final int MAX_QUEUED_REQUESTS = 1024;
   private static final int MAX_RUNNING_REQUESTS = 4;
-  private static final int MAX_FUNDING_STRIPES = 256;
+  private static final int MAX_MOVED_STRIPES = 256;
   private static final int TIMEOUT_MS = 5000;
 
   /** The oldest age: a merge must pass the queue of the reads that the stripes slow down. */
@@ -71,10 +71,10 @@ public final class Restriper {
         List<Key> stripes = listStripes(currentCount, targetCount);
         sendRead(new TxnRequest.Get(stripes, TIMEOUT_MS), unused -> openStripes(stripes));
       } else if (targetCount == currentCount && !movesAllCredits) {
-        int fundingCount = Math.min(currentCount, MAX_FUNDING_STRIPES);
-        int skippedCount = context.loop().getRandom().nextInt(currentCount - fundingCount + 1);
-        List<Key> stripes = listStripes(skippedCount, skippedCount + fundingCount);
-        sendRead(new TxnRequest.Get(stripes, TIMEOUT_MS), values -> fundHome(stripes, values));
+        int movedStripeCount = Math.min(currentCount, MAX_MOVED_STRIPES);
+        int skippedCount = context.loop().getRandom().nextInt(currentCount - movedStripeCount + 1);
+        List<Key> stripes = listStripes(skippedCount, skippedCount + movedStripeCount);
+        sendRead(new TxnRequest.Get(stripes, TIMEOUT_MS), values -> moveCreditsToBaseKey(stripes, values));
       } else {
         sendRead(
             new TxnRequest.Get(listStripes(keptCount, currentCount), TIMEOUT_MS),
@@ -103,7 +103,7 @@ public final class Restriper {
       commitWrites(null, writes);
     }
 
-    private void fundHome(List<Key> stripes, TxnReply.Values values) {
+    private void moveCreditsToBaseKey(List<Key> stripes, TxnReply.Values values) {
       List<Write.AddEpochSums> moves = new ArrayList<>();
       long total = 0;
       for (int i = 0; i < stripes.size(); i++) {

@@ -94,7 +94,7 @@ public final class StripeLocks {
     for (int i = 0; i < releasableShardIds.size(); i++) {
       int shardId = releasableShardIds.getInt(i);
       transaction.getLocks().getTokens().remove(shardId);
-      context.sendToLeader(new ShardMessage.Release(shardId, transaction.getTxnId()));
+      context.sendToLeader(new ShardMessage.ReleaseLocks(shardId, transaction.getTxnId()));
     }
     releasableShardIds.clear();
     hasReleasedLocks = true;

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * a <em>decline</em>, and is reported only after validation, because a deposed leader serves stale
  * reads.
  */
-final class Attempt implements ScanRecovery.Owner {
+final class TransactionAttempt implements ScanRecovery.Owner {
   /** How long after its deadline a commit waits for the coordinator to report its outcome. */
   private static final long OUTCOME_GRACE_MICROS = 250_000;
 
@@ -79,11 +79,11 @@ final class Attempt implements ScanRecovery.Owner {
   private boolean hasReadUncommitted;
   private boolean validated;
 
-  Attempt(ClientLoop loop, TransactionOptions options, RetryPolicy retries) {
+  TransactionAttempt(ClientLoop loop, TransactionOptions options, RetryPolicy retries) {
     this(loop, options, retries, true);
   }
 
-  private Attempt(
+  private TransactionAttempt(
       ClientLoop loop, TransactionOptions options, RetryPolicy retries, boolean readsUncommitted) {
     this.loop = loop;
     this.options = options;
@@ -95,13 +95,13 @@ final class Attempt implements ScanRecovery.Owner {
    * Returns the attempt that retries this one. A condition that is false after an undecided read
    * gives {@code ABORTED}, and only committed reads can settle it.
    */
-  Attempt createRetry() {
+  TransactionAttempt createRetry() {
     boolean needsCommittedReads =
         hasReadUncommitted
             && commitStarted
             && failure != null
             && failure.getCode() == ErrorCode.ABORTED;
-    return new Attempt(loop, options, retries, readsUncommitted && !needsCommittedReads);
+    return new TransactionAttempt(loop, options, retries, readsUncommitted && !needsCommittedReads);
   }
 
   /** Returns the time left until the deadline, or 0 without one. */
