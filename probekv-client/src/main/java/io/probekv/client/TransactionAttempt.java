@@ -407,7 +407,11 @@ final class TransactionAttempt implements ScanRecovery.Owner {
         return;
       }
       if (!isRecordLocked && retries.isPastRecordDeadline(loop.getNowMicros())) {
-        fail(Reply.Failure.of(ErrorCode.TXN_TIMEOUT, IdempotencyRecord.MAY_HAVE_EXPIRED));
+        fail(
+            Reply.Failure.of(
+                ErrorCode.TXN_TIMEOUT,
+                FailureReason.RECORD_MAY_HAVE_EXPIRED,
+                IdempotencyRecord.MAY_HAVE_EXPIRED));
         return;
       }
       if (scanRecovery != null) {

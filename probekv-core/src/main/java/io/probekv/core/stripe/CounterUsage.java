@@ -130,7 +130,8 @@ final class CounterUsage {
   void updateTarget(StripeSettings settings, ClusterMap map, long nowMs) {
     double seconds = getPeriodMs(nowMs) / 1000.0;
     int shardCount = map.shards().size();
-    int allShardStripeCount = Math.min(settings.maxStripeCount(), computeAllShardStripeCount(shardCount));
+    int allShardStripeCount =
+        Math.min(settings.maxStripeCount(), computeAllShardStripeCount(shardCount));
     // Each stripe gets about as many credits as the home key.
     double credits =
         (double) creditCount * (isSettling ? 1 : Math.min(announcedCount + 1, shardCount));

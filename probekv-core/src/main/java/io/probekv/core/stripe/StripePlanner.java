@@ -162,7 +162,8 @@ public final class StripePlanner {
     long nowMs = loop.getMonotonicMs();
     int stripeCount = stripeCounts.getOrDefault(key, 0);
     OptionalLong homeValue = usage.hasFloor() ? readHomeValue.apply(key) : OptionalLong.empty();
-    boolean isBaseValueNearFloor = homeValue.isPresent() && usage.isNearFloor(homeValue.getAsLong(), nowMs);
+    boolean isBaseValueNearFloor =
+        homeValue.isPresent() && usage.isNearFloor(homeValue.getAsLong(), nowMs);
     if (isBaseValueNearFloor) {
       // Funding visits the stripes like a read. So a counter that stays near its floor is plain.
       usage.recordLock();

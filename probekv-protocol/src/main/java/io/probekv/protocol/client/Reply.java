@@ -3,6 +3,7 @@ package io.probekv.protocol.client;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.FailureReason;
+import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.WriteBuffer;
 import io.probekv.protocol.legacy.FailureTexts;
 import io.probekv.protocol.wire.ClusterVersions;
@@ -88,6 +89,15 @@ public sealed interface Reply
               ? new Failure(ErrorCode.OVERLOADED, message, age, null)
               : ofOverload(message, age, retryAfterMs);
       return failure.withReason(FailureReason.TOO_BUSY);
+    }
+
+    /** See {@link #isLateRefusal}. */
+    public static Failure ofLateRefusal(long age) {
+      return of(
+              ErrorCode.UNAVAILABLE,
+              FailureReason.RECORD_MAY_HAVE_EXPIRED,
+              IdempotencyRecord.MAY_HAVE_EXPIRED)
+          .withAge(age);
     }
 
     public FailureReason getReason() {

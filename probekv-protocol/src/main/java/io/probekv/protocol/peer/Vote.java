@@ -2,7 +2,9 @@ package io.probekv.protocol.peer;
 
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +19,17 @@ public sealed interface Vote {
   @Tag(1)
   record Committed(@Fixed long commitTimestamp) implements Vote {}
 
-  /** The transaction can never commit. */
+  /** The transaction can never commit. {@code reasonId} is that of a {@code FailureReason}. */
   @Tag(2)
-  record Refused(ErrorCode code, String message) implements Vote {}
+  record Refused(
+      ErrorCode code,
+      String message,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) int reasonId)
+      implements Vote {
+    public Refused(ErrorCode code, String message) {
+      this(code, message, 0);
+    }
+  }
 
   /** The transaction aborted, or else it committed and every participant has logged that. */
   @Tag(3)

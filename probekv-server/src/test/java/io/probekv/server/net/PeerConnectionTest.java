@@ -34,7 +34,8 @@ import org.junit.jupiter.api.Timeout;
 /** What a peer reads from a real connection, and in which order. */
 @Timeout(30)
 final class PeerConnectionTest {
-  private static final PeerMessage RELEASE = new ShardMessage.ReleaseLocks(1, new TxnId(2, 0, 1, 1));
+  private static final PeerMessage RELEASE =
+      new ShardMessage.ReleaseLocks(1, new TxnId(2, 0, 1, 1));
 
   private final ServerLoop loop = ServerLoop.startLoops(1, new SimpleMeterRegistry()).get(0);
   private final ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());

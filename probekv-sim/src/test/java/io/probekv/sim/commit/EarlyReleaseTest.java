@@ -352,7 +352,9 @@ final class EarlyReleaseTest extends TwoShardFixture {
     TxnId writerId = ((ShardMessage.Prepare) heldMessages.get(0).message()).txnId();
     network.deliverMessage(
         new Envelope(
-            coordinator.getId(), cluster.getLeaderId(2), new ShardMessage.ReleaseLocks(2, writerId)));
+            coordinator.getId(),
+            cluster.getLeaderId(2),
+            new ShardMessage.ReleaseLocks(2, writerId)));
     simulator.runForMs(5);
     network.deliverMessage(heldMessages.get(0));
     assertThat(awaitErrorCode(writerCommit)).isEqualTo(ErrorCode.UNAVAILABLE);

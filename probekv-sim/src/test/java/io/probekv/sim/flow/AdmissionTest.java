@@ -9,6 +9,7 @@ import io.probekv.core.txn.ClientSession;
 import io.probekv.core.txn.Coordinator;
 import io.probekv.core.txn.context.TxnSettings;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
@@ -92,7 +93,8 @@ class AdmissionTest {
         .handleRequest(1, new TxnRequest.Commit(1, options, List.of()));
     assertThat(replies)
         .containsExactly(
-            Reply.Failure.ofOverload("the servers are too busy to start the transaction", 0, 100));
+            Reply.Failure.ofOverload("the servers are too busy to start the transaction", 0, 100)
+                .withReason(FailureReason.TOO_BUSY));
   }
 
   private List<ClientSession> openSessions(int count) {

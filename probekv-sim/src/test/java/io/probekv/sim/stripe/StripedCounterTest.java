@@ -407,7 +407,8 @@ final class StripedCounterTest extends StripeFixture {
     List<Envelope> held = new ArrayList<>();
     cluster
         .getNetwork()
-        .withholdMessages(held, envelope -> envelope.message() instanceof ShardMessage.ReleaseLocks);
+        .withholdMessages(
+            held, envelope -> envelope.message() instanceof ShardMessage.ReleaseLocks);
     SimTransaction settlement = beginTransaction();
     CompletableFuture<Reply> read = settlement.readForUpdate(counter);
     simulator.runForMs(300);

@@ -16,6 +16,7 @@ import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
@@ -45,7 +46,9 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
 
   private static final Vote.Refused PAST_DEADLINE =
       new Vote.Refused(
-          ErrorCode.UNAVAILABLE, "refused the commit: " + IdempotencyRecord.MAY_HAVE_EXPIRED);
+          ErrorCode.UNAVAILABLE,
+          "refused the commit: " + IdempotencyRecord.MAY_HAVE_EXPIRED,
+          FailureReason.RECORD_MAY_HAVE_EXPIRED.getId());
 
   private final LeaderContext context;
   private final ShardEnvironment environment;
@@ -207,10 +210,14 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
 
   @Override
   public void onCallFailed(ShardMessage.LockingCall call, ErrorCode code, String reason) {
+    sendRefusal(call, new Vote.Refused(code, reason));
+  }
+
+  private void sendRefusal(ShardMessage.LockingCall call, Vote.Refused refusal) {
     if (call instanceof ShardMessage.Prepare request) {
-      fencer.refusePrepare(request, new Vote.Refused(code, reason));
+      fencer.refusePrepare(request, refusal);
     } else {
-      environment.rejectCall(call, code, reason);
+      environment.rejectCall(call, refusal.code(), refusal.message());
     }
   }
 
@@ -248,7 +255,7 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
     if (transaction != null) {
       registry.releaseTransaction(transaction);
     }
-    onCallFailed(call, refusal.code(), refusal.message());
+    sendRefusal(call, refusal);
   }
 
   private Vote.@Nullable Refused findRefusal(

@@ -7,6 +7,7 @@ import io.probekv.core.txn.state.CommitAttempt;
 import io.probekv.core.txn.state.ShardCall;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.Write;
@@ -205,7 +206,9 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
       reportAbort(cancellation);
     } else if (vote instanceof Vote.Refused refused) {
       reportAbort(
-          transaction.createFailure(refused.code(), "shard " + shardId + " " + refused.message()));
+          transaction
+              .createFailure(refused.code(), "shard " + shardId + " " + refused.message())
+              .withReason(FailureReason.fromId(refused.reasonId())));
     } else if (vote instanceof Vote.Withdrawn withdrawn) {
       handleWithdrawal(shardId, withdrawn);
     } else {

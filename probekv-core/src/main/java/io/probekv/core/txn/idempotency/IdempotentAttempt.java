@@ -63,8 +63,7 @@ public final class IdempotentAttempt {
 
   /** Returns the failure of an attempt that came after its window. */
   public Reply.Failure createLateRefusal() {
-    return new Reply.Failure(
-        ErrorCode.UNAVAILABLE, IdempotencyRecord.MAY_HAVE_EXPIRED, options.age(), null);
+    return Reply.Failure.ofLateRefusal(options.age());
   }
 
   /** Commits {@code operations}, and begins the attempt with that unless {@code isRecordLocked}. */

@@ -410,7 +410,8 @@ public final class Transaction extends TrackedTransaction {
         .getTokens()
         .keySet()
         .forEach(
-            (int shardId) -> context.sendToLeader(new ShardMessage.ReleaseLocks(shardId, getTxnId())));
+            (int shardId) ->
+                context.sendToLeader(new ShardMessage.ReleaseLocks(shardId, getTxnId())));
     end(failure);
   }
 

@@ -74,7 +74,9 @@ public final class Restriper {
         int movedStripeCount = Math.min(currentCount, MAX_MOVED_STRIPES);
         int skippedCount = context.loop().getRandom().nextInt(currentCount - movedStripeCount + 1);
         List<Key> stripes = listStripes(skippedCount, skippedCount + movedStripeCount);
-        sendRead(new TxnRequest.Get(stripes, TIMEOUT_MS), values -> moveCreditsToBaseKey(stripes, values));
+        sendRead(
+            new TxnRequest.Get(stripes, TIMEOUT_MS),
+            values -> moveCreditsToBaseKey(stripes, values));
       } else {
         sendRead(
             new TxnRequest.Get(listStripes(keptCount, currentCount), TIMEOUT_MS),
