@@ -92,7 +92,7 @@ public sealed interface Write extends Operation {
    * send it, and none receives it.
    *
    * @param delta is added to the key's number
-   * @param movedDelta is added to the key's moved sum
+   * @param movedDelta reserved
    */
   @Tag(3)
   record AddStripes(

@@ -41,7 +41,7 @@ final class ClusterTimeEstimate {
         || receivedMicros - requestedMicros > MAX_ROUND_TRIP_MICROS;
   }
 
-  /** Returns the estimate for {@code monotonicMicros}, or 0 for a server of release 1.0.0. */
+  /** Returns the estimate for {@code monotonicMicros}, or 0 if the reply had no time. */
   long getTimestamp(long monotonicMicros) {
     return timestamp == 0
         ? 0

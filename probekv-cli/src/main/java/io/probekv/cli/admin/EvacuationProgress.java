@@ -62,7 +62,7 @@ final class EvacuationProgress {
             || group.committedMembership().isMember(serverId)) {
           groupIds.add(group.groupId());
         }
-        if (status.mapVersion() != 0 && status.mapVersion() < inactiveSinceVersion) {
+        if (status.mapVersion() < inactiveSinceVersion) {
           staleLeaderId = status.serverId();
         }
       }

@@ -20,7 +20,7 @@ public sealed interface InspectReply extends Reply {
   /**
    * The health and load of one server. CPU time and message counts start at 0 with the process.
    *
-   * @param mapVersion the oldest map version of its loops, or 0 from release 1.0.0
+   * @param mapVersion the oldest map version of its loops
    * @param isCutOffFromPlacement whether no placement leader answers its reports
    */
   @Tag(64)

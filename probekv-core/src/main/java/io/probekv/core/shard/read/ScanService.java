@@ -20,7 +20,6 @@ import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.stripe.StripedKey;
-import io.probekv.protocol.wire.ClusterVersions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -482,10 +481,8 @@ public final class ScanService implements LeaderComponent {
 
   private void renewLease(RetainedSnapshot snapshot, long suspensionDelayMs) {
     grantLease(snapshot, suspensionDelayMs, 0, false);
-    if (environment.clusterVersion.getAsInt() >= ClusterVersions.SECOND) {
-      context.log.appendCommand(
-          new ShardCommand.RenewSnapshotLease(snapshot.id()), CommandLog.NO_CALLBACK);
-    }
+    context.log.appendCommand(
+        new ShardCommand.RenewSnapshotLease(snapshot.id()), CommandLog.NO_CALLBACK);
   }
 
   private void grantLease(
