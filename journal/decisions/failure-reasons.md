@@ -17,6 +17,7 @@ have changed retries or routing without a compiler error.
 | Infer it in `getReason` | Chosen. `FailureTexts.inferReason` covers servers and peers of 1.1.0, and RESP errors in the benchmark. |
 
 Servers keep the old texts, because clients of 1.1.0 match on them. A failure with a reason is about 8 bytes longer (calculated).
+A shard's late refusal carries its reason in `Vote.Refused`. That is logged, but ignorable, because the text gives the same reason.
 `getOwnFailure` now changes only the code, and keeps the whole message.
 
 ## What still reads text
@@ -26,4 +27,5 @@ Servers keep the old texts, because clients of 1.1.0 match on them. A failure wi
 | `MergedAdd.restoreMessage`, and the test for an existing record in `IdempotentAttempt` | They need to know which operation was declined. A decline is logged as text, so that needs a new log format. Both compare with a message that the same code has produced. |
 | `TargetErrors.parseRespError` | A RESP error is only text. |
 | `ConditionAudit` | It checks that the message names the key. |
+| `ReplicaStatus` (`waitReason`), `ServerWaits` | They read a status line, not a `Failure`. Named states would replace that; not done. |
 | `DiskSpace`, `RocksDatabase` | The texts are those of the JDK and RocksDB. |

@@ -16,7 +16,7 @@ although few of its files use a socket.
 `ValueCodecs` and `Write` read constants of `StripedCounter`, which closed a cycle of nine classes. The constants now belong to `Key` and
 `Write.AddStripes`, and `LayeringTest` also checks `protocol` and `resp` for package cycles.
 
-**The number of files that name stripes fell only from 64 to STRIPECOUNT.** The guess that most of them were wiring was wrong. A locking read,
+**The number of files that name stripes fell only from 64 to 57.** The guess that most of them were wiring was wrong. A locking read,
 a snapshot read and a scan each have a round for stripes, and the stored formats list them. Those cannot move without a redesign of the reads.
 
 ## Dispatch
