@@ -1,6 +1,6 @@
 # resources: cpus=1 memory_gb=1.5 seconds=15
 
-"""Two copies of the TXN.BEGIN IDEMPOTENCY payment of docs/resp.md, 0.5 s apart and with a record that expires after 5 s, apply once.
+"""Two copies of the TXN.BEGIN IDEMPOTENCY payment of docs/resp.md, 0.5 s apart and with an EX or a PXAT of 5 s, apply once.
 
 The first copy's commit waits 7 s for the merchant's lock, or with --control 2 s. There is no fault.
 """
@@ -20,7 +20,7 @@ def check_promise():
 
         def send_payment(index):
             connection, balance_key = Connection(cluster.ports[index % 3]), f"{{customer:{index}}}:balance"
-            reply = connection.call("TXN.BEGIN", "IDEMPOTENCY", f"{{customer:{index}}}:payment", *expiry, "DIGEST", "merchant/500",
+            reply = connection.call("TXN.BEGIN", "IDEMPOTENCY", f"{{customer:{index}}}:payment", *lifetimes[index % 2], "DIGEST", "merchant/500",
                                     "GETFORUPDATE", balance_key)
             if not isinstance(reply, RespError):
                 reply = connection.call("TXN.COMMIT", reply[0], "SET", balance_key, int(reply[1] or 0) - 500, "ADD", "merchant", 500)
@@ -28,7 +28,7 @@ def check_promise():
 
         holder = Connection(cluster.ports[0])
         token = holder.call_until_success("TXN.BEGIN", "GETFORUPDATE", "merchant")[0]
-        threads, expiry = [], create_expiry(5)
+        threads, lifetimes = [], [("EX", 5), create_expiry(5)]
         for _ in range(2):
             for index in range(PAYMENT_COUNT):
                 threads.append(threading.Thread(target=send_payment, args=(index,), daemon=True))

@@ -163,7 +163,8 @@ class BookChecker:
             self.notes[f"OUTCOME_UNKNOWN payments, committed={bool(writers)}"] += 1
         elif self.require("PAYMENT_OUTCOME", not writers, call) and outcome in ("DECLINED", "CONDITION_FAILED"):
             self.acknowledged_at[attempts[-1]["id"]] = call["end"]
-            self.declined += [attempts[-1]["id"]] if outcome == "CONDITION_FAILED" else []
+            # An attempt without operations has got an earlier attempt's stored decline from TXN.BEGIN.
+            self.declined += [attempts[-1]["id"]] if outcome == "CONDITION_FAILED" and attempts[-1]["operations"] else []
         for attempt in attempts:
             is_committed, replies = attempt["id"] in self.committed, attempt["replies"]
             if attempt["error"] not in (None, UNKNOWN):
@@ -433,6 +434,8 @@ class Checker:
             writers = {attempt["id"] for call in record_calls for attempt in call["attempts"]} & committed
             results = {call["result"] for call in record_calls if call["outcome"] == "OK"}
             self.require("AT_MOST_ONCE", len(writers | results) <= 1, record_calls)
+            if any(call["outcome"] == "CONDITION_FAILED" for call in record_calls):
+                self.require("STORED_RESULT", not (writers or results), record_calls)
             first_acknowledgement = min((call["end"] for call in record_calls if call["outcome"] == "OK"), default=None)
             for call in record_calls:
                 if first_acknowledgement and call["start"] > first_acknowledgement:

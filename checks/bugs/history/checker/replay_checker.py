@@ -149,7 +149,7 @@ class ReplayChecker:
                     commit.call, commit.attempt = call, attempt
                     commits.append(commit)
             self.require("AT_MOST_ONCE", len(commits) <= 1, call)
-            replies, is_execution = [call] + call["repeats"], "exec" in call["kind"]
+            replies = [call] + call["repeats"]
             requests = [reply for reply in replies if not reply["kind"].endswith("outcome")]
             stored = None
             for reply in replies:
@@ -157,9 +157,10 @@ class ReplayChecker:
                 if reply["kind"].endswith("outcome"):
                     outcome = {"COMMITTED": "OK", "DECLINED": "CONDITION_FAILED", None: "ABSENT"}[reply["result"]] if outcome == "OK" else outcome
                 outcome = "OK" if outcome == "DUPLICATE" else outcome
+                outcome = "CONDITION_FAILED" if outcome == "DECLINED" and call["kind"] == "resp_idempotent" else outcome
                 if stored and outcome in ("OK", "CONDITION_FAILED", "DECLINED", "ABSENT"):
                     self.require("STORED_OUTCOME", outcome == stored, call)
-                if outcome == "OK" or (is_execution and outcome == "CONDITION_FAILED"):
+                if outcome == "OK" or ("record_key" in call and outcome == "CONDITION_FAILED"):
                     stored = outcome
                 if outcome == "OK" and (commits or "record_key" in call or call["attempts"][-1]["planned"]):
                     result = reply.get("result") if reply in requests else None

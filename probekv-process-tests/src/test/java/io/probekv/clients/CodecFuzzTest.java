@@ -7,12 +7,14 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.Variants;
 import io.probekv.protocol.wire.WireReader;
 import io.probekv.protocol.wire.WireWriter;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -36,7 +38,9 @@ public class CodecFuzzTest {
       for (int offset = 0; offset < input.length; offset++) {
         input[offset] = (byte) random.nextInt(offset == 0 || random.nextInt(12) == 0 ? 256 : 3);
       }
-      CODECS.forEach(codec -> decodedTypes.add(checkRoundTrip(codec, input)));
+      for (byte[] bytes : List.of(input, wrapInEnvelope(Arrays.copyOf(input, 1 + i % 8)))) {
+        CODECS.forEach(codec -> decodedTypes.add(checkRoundTrip(codec, bytes)));
+      }
     }
     assertThat(decodedTypes)
         .contains(Variants.listVariants(TxnRequest.class).toArray(Class<?>[]::new))
@@ -55,6 +59,17 @@ public class CodecFuzzTest {
 
   public static void fuzzerTestOneInput(byte[] input) {
     CODECS.forEach(codec -> checkRoundTrip(codec, input));
+  }
+
+  /** An added variant decodes only from an envelope of its version, which it must fill. */
+  private static byte[] wrapInEnvelope(byte[] body) {
+    WireWriter output = new WireWriter(16);
+    output.writeByte(0xFF);
+    output.writeByte(0);
+    output.writeVarInt(ClusterVersions.getNewestSupported() + 1);
+    output.writeBytes(body);
+    output.writeVarInt(0);
+    return output.toByteArray();
   }
 
   private static <T> Class<?> checkRoundTrip(Codec<T> codec, byte[] input) {

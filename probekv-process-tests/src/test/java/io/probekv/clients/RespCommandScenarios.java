@@ -297,19 +297,22 @@ abstract class RespCommandScenarios extends ClusterScenarios {
 
   @Test
   void keysAndIdempotencyRecordsExpire() throws IOException {
-    first.beginTransaction("IDEMPOTENCY x3 PX 200");
+    long expiryMs = System.currentTimeMillis() + 2_000;
+    first.beginTransaction("IDEMPOTENCY x3 PXAT " + expiryMs);
     assertThat(
             first.runPipeline(
                 "SET x1 1 PX 200",
                 "SET x2 1 EX 1000",
                 "TXN.COMMIT TOKEN PSETEX x4 200 1",
-                "TXN.EXEC x5 PX 200 SETEX x6 1000 1"))
+                "TXN.EXEC x5 PXAT " + expiryMs + " SETEX x6 1000 1",
+                "TXN.EXEC x7 PX 200 DEL x8"))
         .containsOnly("+OK");
     await()
         .untilAsserted(
             () ->
                 assertThat(second.runCommand("MGET x1 x2 x3 x4 x5 x6"))
                     .isEqualTo("[nil, 1, nil, nil, nil, 1]"));
+    assertThat(second.runCommand("TTL x7")).matches(":(3600|35..)");
   }
 
   /** Runs {@code command} on the second connection with each cursor, and joins the pages. */
