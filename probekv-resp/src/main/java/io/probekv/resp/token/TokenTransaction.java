@@ -356,7 +356,9 @@ final class TokenTransaction {
           && (failure.code() == ErrorCode.DUPLICATE
               || failure.code() == ErrorCode.IDEMPOTENCY_MISMATCH)) {
         // Clients expect these codes only from TXN.BEGIN, where their retry gets them.
-        fail(Reply.Failure.of(ErrorCode.ABORTED, "another request came first: " + failure.message()));
+        fail(
+            Reply.Failure.of(
+                ErrorCode.ABORTED, "another request came first: " + failure.message()));
       } else {
         reportFailure(failure);
       }

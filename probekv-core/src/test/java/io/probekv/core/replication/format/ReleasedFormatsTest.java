@@ -69,7 +69,8 @@ class ReleasedFormatsTest {
         "ff0001210200ffffffff0700000000000000000100000001060b0904010203040105020102"
             + "010209030101000001021e05";
     HardState state = HardState.decode(HexFormat.of().parseHex(hex));
-    assertThat(state.tombstone()).isEqualTo(new RaftMessage.Removed(6, 11, JOINT, 3, List.of()));
+    assertThat(state.tombstone())
+        .isEqualTo(new RaftMessage.Removed(6, 11, JOINT, 3, true, List.of()));
     assertThat(state.getHistory()).isEqualTo(ReplicaHistory.EMPTY.withForkPoint(FORK_POINT));
   }
 
