@@ -17,6 +17,12 @@ def wait_for_listing(cluster: ProcessCluster, text: str, timeout_seconds: float 
     return output
 
 
+def confirm_loss(cluster: ProcessCluster, shard_ids: str, connect: str | None = None) -> list[str]:
+    """Returns the arguments with which `accept-loss` accepts the current loss of the comma-separated shard_ids."""
+    listing = cluster.run_command("accept-loss", "--shards", shard_ids, connect=connect)[1]
+    return listing.partition("repeat the command with ")[2].split() or ["--shards", shard_ids]
+
+
 def count_log_lines(server: Server, text: str) -> int:
     return server.read_log().count(text)
 

@@ -1,5 +1,7 @@
 # Forgotten voters elected a second leader after `accept-loss`
 
+[A cluster epoch](../decisions/cluster-epoch.md) has since replaced the mechanisms of this entry.
+
 **Found by** a model tester. Servers 4 and 5 had replaced 1 and 2 while 3 was down. `accept-loss` resumed from 3, which knew of neither. When they returned, they elected a leader on the lost log,
 and made the accepted replicas delete themselves. Every write since the acceptance was lost. A single returning voter kept its lost log and stayed unready.
 

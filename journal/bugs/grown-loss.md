@@ -1,5 +1,7 @@
 # `accept-loss` accepted a larger loss than it had listed
 
+[A cluster epoch](../decisions/cluster-epoch.md) has since replaced the mechanisms of this entry.
+
 **Found by** a model tester's reading. `--shards` named shards, not losses. If the best copy vanished after the listing, the same command resumed from an older one.
 
 **Fix.** The listing's command has a checksum of each shard's missing commits. The command refuses any other loss, and so does each server at cluster version 2, which closes

@@ -1,5 +1,7 @@
 # The last copy was deleted, or not used
 
+[A cluster epoch](../decisions/cluster-epoch.md) has since replaced the mechanisms of this entry.
+
 **Found by** a model tester. All members of a shard lost their disks, and a server that had missed its removal returned with a copy. The orphan timer deleted
 it while `accept-loss` offered it, and `--shards` then resumed the shard empty. If that server had missed a split too, the child was listed without a copy.
 

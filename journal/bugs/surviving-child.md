@@ -1,5 +1,7 @@
 # A child that survives its parent's accepted loss
 
+[A cluster epoch](../decisions/cluster-epoch.md) has since replaced the mechanisms of this entry.
+
 Simulator seeds found this. The first fix was reverted; [the second](#the-second-fix) builds on it.
 
 ## Problem

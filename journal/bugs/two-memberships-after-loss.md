@@ -1,5 +1,7 @@
 # One accepted loss resumed two memberships
 
+[A cluster epoch](../decisions/cluster-epoch.md) has since replaced the mechanisms of this entry.
+
 **Found by** `StaleSurvivorTest.lossThatHasGrownSinceItsListingIsRefused`, after other fixes had changed its timing. A leader lacked an entry that an earlier one had committed after `accept-loss`.
 
 **Cause.** The last copy, on server 6, had the voters [4, 5, 6], and the map had [4, 3, 2]. Servers 4 and 6 are a quorum, so all began to catch up, and 5 and 6 elected a leader.

@@ -1,5 +1,7 @@
 # What an accepted loss may lose
 
+[A cluster epoch](../decisions/cluster-epoch.md) has since replaced the mechanisms of this entry.
+
 ## Problem
 
 `accept-loss` was simulated only for bare Raft. `AcceptLossScenario` now runs it under transfers. One voter lags for up to 35 s while

@@ -5,6 +5,7 @@ import re
 import time
 
 from checks.harness.process_cluster import ProcessCluster, has_keys, write_keys
+from checks.harness.recovery_scenarios import confirm_loss
 from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
 
 
@@ -28,7 +29,7 @@ def run_scenario():
         def try_recovery():
             match = re.search(r"--shards ([\d,]+)", cluster.run_command("accept-loss")[1])
             if match:
-                log_event(cluster.run_command("accept-loss", "--shards", match[1]))
+                log_event(cluster.run_command("accept-loss", *confirm_loss(cluster, match[1])))
             return has_keys(cluster[3], "committed")
 
         if wait_until(try_recovery, 75, 2):

@@ -8,7 +8,7 @@ Server 3 misses the moves to servers 4 and 5, which then stop. The drained serve
 import time
 
 from checks.harness.process_cluster import KEYS, ProcessCluster, wait_for_reply, write_keys
-from checks.harness.recovery_scenarios import wait_for_listing
+from checks.harness.recovery_scenarios import confirm_loss, wait_for_listing
 from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
 
 
@@ -30,7 +30,7 @@ def run_scenario():
             cluster[number].start(cluster[3].address)
         require_setup(wait_until(lambda: cluster[2].fetch_page("/ready")[0], 30), "server 2 did not start")
         if "--shards 0,1" in wait_for_listing(cluster, "--shards 0,1", 20):
-            log_event(cluster.run_checked("accept-loss", "--shards", "0,1"))
+            log_event(cluster.run_checked("accept-loss", *confirm_loss(cluster, "0,1")))
         else:
             for number in (4, 5):
                 if not cluster[number].is_running():

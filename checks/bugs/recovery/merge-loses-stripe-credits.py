@@ -8,7 +8,7 @@ two home disks are lost. --control omits the reads, which make the store merge t
 import collections, signal, time
 
 from checks.harness.process_cluster import ProcessCluster, wait_for_reply
-from checks.harness.recovery_scenarios import wait_for_listing
+from checks.harness.recovery_scenarios import confirm_loss, wait_for_listing
 from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
 from checks.harness.slots import find_key
 
@@ -62,7 +62,7 @@ def run_scenario():
             cluster[number].start(coordinator.address)
         wait_for_listing(cluster, "shard 1")
         time.sleep(3)
-        log_event(cluster.run_checked("accept-loss", "--shards", cluster.run_command("accept-loss")[1].split()[-1]))
+        log_event(cluster.run_checked("accept-loss", *confirm_loss(cluster, cluster.run_command("accept-loss")[1].split()[-1])))
         amount = read_credited_amount()
         log_event(f"payments after accept-loss: {(later_replies := send_payments(5))}")
         increase = read_credited_amount() - amount

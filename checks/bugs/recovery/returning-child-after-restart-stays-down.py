@@ -8,7 +8,7 @@ Server 3 misses a split and the move to server 4. Servers 1 and 2 lose their dis
 import collections, signal, time
 
 from checks.harness.process_cluster import KEYS, ProcessCluster, has_keys, try_command, write_keys
-from checks.harness.recovery_scenarios import wait_for_listing
+from checks.harness.recovery_scenarios import confirm_loss, wait_for_listing
 from checks.harness.resp import RespError
 from checks.harness.script import IS_CONTROL, log_event, require_setup, run_script, wait_until
 
@@ -34,7 +34,7 @@ def run_scenario():
         for number in (3, 1, 2):
             cluster[number].start(cluster[3].address)
         require_setup("--shards 0,1" in wait_for_listing(cluster, "--shards 0,1"), "accept-loss does not list both groups")
-        log_event(cluster.run_checked("accept-loss", "--shards", "0,1"))
+        log_event(cluster.run_checked("accept-loss", *confirm_loss(cluster, "0,1")))
         cluster.wait_until_healthy()
         write_keys(cluster[1], "after-loss")
         require_setup(has_keys(cluster[2], "after-loss"), "the new values are not readable")

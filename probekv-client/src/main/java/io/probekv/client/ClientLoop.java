@@ -236,7 +236,10 @@ final class ClientLoop implements Executor {
   private Connection getConnection(String address, int shardId) {
     return endpointsByAddress
         .computeIfAbsent(
-            address, unused -> new ServerEndpoint(runtime, address, options, clusterId))
+            address,
+            unused ->
+                new ServerEndpoint(
+                    runtime, address, options, clusterId, routingTable.getKnownEpoch()))
         .selectConnection(shardId);
   }
 

@@ -61,6 +61,7 @@ public final class ProbeKvClient implements AutoCloseable {
       ClusterMap map,
       ClientOptions options) {
     RoutingTable routingTable = new RoutingTable(map);
+    routingTable.getKnownEpoch().requireNumber(options.minClusterEpoch());
     ConnectionOptions connectionOptions = Conversions.toConnectionOptions(options);
     this.loops =
         runtimes.stream()

@@ -2,6 +2,7 @@ package io.probekv.client;
 
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.transport.KnownEpoch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,10 +23,23 @@ final class RoutingTable {
   private final Map<Integer, String> addressesByServer = new HashMap<>();
   private final Map<Integer, String> leaderAddressesByShard = new ConcurrentHashMap<>();
 
+  /** All versions of a client's table share it. */
+  private final KnownEpoch knownEpoch;
+
   RoutingTable(ClusterMap map) {
+    this(map, new KnownEpoch());
+  }
+
+  private RoutingTable(ClusterMap map, KnownEpoch knownEpoch) {
+    this.knownEpoch = knownEpoch;
+    knownEpoch.observeEpoch(map.getEpochId());
     this.map = map;
     map.servers().forEach(server -> addressesByServer.put(server.id(), server.address()));
     map.shards().forEach(shard -> recordLeader(shard.firstSlot(), shard.leaderHint()));
+  }
+
+  KnownEpoch getKnownEpoch() {
+    return knownEpoch;
   }
 
   ClusterMap getMap() {
@@ -77,7 +91,7 @@ final class RoutingTable {
    * leader.
    */
   RoutingTable mergeMap(ClusterMap fetched, boolean keepObservedLeaders) {
-    RoutingTable merged = new RoutingTable(map.mergeWith(fetched));
+    RoutingTable merged = new RoutingTable(map.mergeWith(fetched), knownEpoch);
     for (ShardInfo shard : merged.map.shards()) {
       String observed = leaderAddressesByShard.get(shard.id());
       if (keepObservedLeaders

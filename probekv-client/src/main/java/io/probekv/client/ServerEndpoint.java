@@ -4,6 +4,7 @@ import io.probekv.protocol.wire.Handshake;
 import io.probekv.transport.ClientRuntime;
 import io.probekv.transport.Connection;
 import io.probekv.transport.ConnectionOptions;
+import io.probekv.transport.KnownEpoch;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -19,10 +20,17 @@ final class ServerEndpoint {
   private final String address;
   private final ConnectionOptions options;
   private final long clusterId;
+  private final KnownEpoch knownEpoch;
   private final Map<Integer, Connection> connectionsByLoopIndex = new HashMap<>();
   private final BitSet recentlyReconnectedLoops = new BitSet();
 
-  ServerEndpoint(ClientRuntime runtime, String address, ConnectionOptions options, long clusterId) {
+  ServerEndpoint(
+      ClientRuntime runtime,
+      String address,
+      ConnectionOptions options,
+      long clusterId,
+      KnownEpoch knownEpoch) {
+    this.knownEpoch = knownEpoch;
     this.runtime = runtime;
     this.address = address;
     this.options = options;
@@ -62,7 +70,7 @@ final class ServerEndpoint {
               options,
               new Handshake.Client(clusterId, loopIndex),
               /* presumedResponsive= */ connection == null);
-      connection.requireClusterMember();
+      connection.requireClusterMember(knownEpoch);
       connectionsByLoopIndex.put(loopIndex, connection);
     }
     return connection;

@@ -8,6 +8,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.cluster.ClusterEpoch;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
@@ -23,6 +24,8 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A client's loop without sockets or time, whose one server answers only pings. */
 class ScriptedConnectionTest {
@@ -70,7 +73,23 @@ class ScriptedConnectionTest {
     assertThat(runtime.reads).hasSize(2 * (int) startCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0, false", "1, 5, false", "2, 6, false", "2, 5, true", "3, 6, true"})
+  void openConnectionGetsNoRequestUnlessItsServerHasEnteredTheKnownEpoch(
+      int serverNumber, long serverBits, boolean isUsed) {
+    runtime.runTasks();
+    runtime.epochId = ClusterEpoch.createId(serverNumber, serverBits);
+    loop.getRoutingTable().getKnownEpoch().observeEpoch(ClusterEpoch.createId(2, 5));
+
+    var unused = AsyncTransaction.beginExplicit(loop, TransactionOptions.DEFAULT).get("k");
+    runtime.runTasks();
+
+    assertThat(runtime.reads).hasSize(isUsed ? 1 : 0);
+    assertThat(connection.getCloseCause() == null).isEqualTo(isUsed);
+  }
+
   private static final class ScriptedRuntime implements ClientRuntime, Transport {
+    long epochId;
     final List<TxnRequest.Read> reads = new ArrayList<>();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final RandomGenerator random = new SplittableRandom(1);
@@ -135,7 +154,7 @@ class ScriptedConnectionTest {
         reads.add(read);
       } else {
         tasks.add(listener::onInput);
-        tasks.add(() -> listener.onReply(requestId, new TxnReply.Pong(1)));
+        tasks.add(() -> listener.onReply(requestId, new TxnReply.Pong(1, 0, null, epochId)));
       }
     }
 

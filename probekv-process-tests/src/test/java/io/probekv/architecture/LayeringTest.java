@@ -39,6 +39,7 @@ final class LayeringTest {
           Map.entry("deadlock", Set.of("flow", "lock", "runtime")),
           Map.entry("replication", Set.of("flow", "runtime", "storage")),
           Map.entry("placement", Set.of("replication", "runtime", "storage")),
+          Map.entry("loss", Set.of("placement", "replication", "runtime")),
           Map.entry("txn", Set.of("deadlock", "flow", "runtime", "storage", "stripe")),
           Map.entry(
               "shard",
@@ -59,6 +60,7 @@ final class LayeringTest {
                   "clock",
                   "deadlock",
                   "flow",
+                  "loss",
                   "placement",
                   "replication",
                   "runtime",

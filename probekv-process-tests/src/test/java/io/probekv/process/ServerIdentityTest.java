@@ -1,6 +1,7 @@
 package io.probekv.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.probekv.cli.cluster.ClusterSettings;
@@ -196,9 +197,15 @@ final class ServerIdentityTest {
     runCommand("status", "--check-shards").assertExitCode(1);
     assertThat(runCommand("trust-disk", "--server=3").assertExitCode(1).errors())
         .contains("is empty or old");
-    runCommand("accept-loss", "--shards=0,1,2").assertExitCode(0);
+    String listing = runCommand("accept-loss", "--shards=0,1,2").assertExitCode(1).output();
+    String lossIds = "--loss-ids=" + listing.replaceAll("(?s).*--loss-ids (\\S+) .*", "$1");
+    runCommand("accept-loss", "--shards=0,1,2", lossIds).assertExitCode(1);
+    runCommand("accept-loss", "--shards=0,1,2", lossIds, "--lost-machines-are-off")
+        .assertExitCode(0);
     cluster.waitUntilReady();
-    assertCounters(1);
+    assertCounters(1, ClientOptions.DEFAULT.withMinClusterEpoch(1));
+    assertThatThrownBy(() -> assertCounters(1, ClientOptions.DEFAULT.withMinClusterEpoch(2)))
+        .hasMessageContaining("expected at least epoch 2");
   }
 
   private ExtraServer startDuplicate(String name, Path counterDirectory) throws IOException {
@@ -233,7 +240,11 @@ final class ServerIdentityTest {
   }
 
   private void assertCounters(long expected) {
-    try (ProbeKvClient client = ProbeKvClient.connect(cluster.getConnectString())) {
+    assertCounters(expected, ClientOptions.DEFAULT);
+  }
+
+  private void assertCounters(long expected, ClientOptions options) {
+    try (ProbeKvClient client = ProbeKvClient.connect(cluster.getConnectString(), options)) {
       assertThat(client.getAll(COUNTERS))
           .allSatisfy(value -> assertThat(Decimals.parseLong(value)).hasValue(expected));
     }

@@ -5,6 +5,7 @@ import io.probekv.core.flow.MemoryBudget;
 import io.probekv.core.flow.RepairBudget;
 import io.probekv.core.runtime.LongTurnMonitor;
 import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.peer.EpochMessage;
 import io.probekv.protocol.peer.PeerMessage;
 import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
@@ -33,6 +34,7 @@ public final class SimLoop implements Loop {
   private CpuModel cpu = CpuModel.INFINITE;
   private boolean turnScheduled;
   private long turnPauseMicros;
+  private long epochId;
 
   SimLoop(
       Simulator simulator, SimNetwork network, SimProcess process, int index, MemoryBudget memory) {
@@ -105,6 +107,16 @@ public final class SimLoop implements Loop {
   }
 
   @Override
+  public long getEpochId() {
+    return epochId;
+  }
+
+  @Override
+  public void setEpochId(long epochId) {
+    this.epochId = epochId;
+  }
+
+  @Override
   public int getLoopIndex() {
     return index;
   }
@@ -169,7 +181,7 @@ public final class SimLoop implements Loop {
     if (RepairBudget.isRepair(message)) {
       chargeRepair(serverId);
     }
-    output.add(new Envelope(getServerId(), serverId, message));
+    output.add(new Envelope(getServerId(), serverId, message, epochId));
     scheduleTurn();
   }
 
@@ -192,8 +204,16 @@ public final class SimLoop implements Loop {
   void receiveMessage(Envelope envelope) {
     submitTask(
         () -> {
-          simulator.traceEvent(envelope::toString);
-          handler.handleMessage(envelope.from(), envelope.message());
+          PeerMessage notice =
+              envelope.epochId() == Envelope.ANY_EPOCH_ID
+                  ? null
+                  : EpochMessage.checkEpochs(envelope.message(), envelope.epochId(), epochId);
+          if (notice == null) {
+            simulator.traceEvent(envelope::toString);
+            handler.handleMessage(envelope.from(), envelope.message());
+          } else if (envelope.from() != getServerId()) {
+            process.getLoop(0).receiveMessage(new Envelope(envelope.from(), envelope.to(), notice));
+          }
         });
   }
 

@@ -110,6 +110,10 @@ public final class SimNetwork {
     link.lastArrivalMicros = Math.max(link.lastArrivalMicros, link.busyUntilMicros);
   }
 
+  public boolean isBlocked(int from, int to) {
+    return getLink(from, to).blockCount > 0;
+  }
+
   boolean isLinkOccupied(int from, int to) {
     return simulator.getNowMicros() < getLink(from, to).busyUntilMicros;
   }
@@ -207,7 +211,10 @@ public final class SimNetwork {
         ++remoteMessageCount % CODEC_SAMPLE_INTERVAL != 0
             ? envelope
             : new Envelope(
-                envelope.from(), envelope.to(), CODEC.decode(CODEC.encode(envelope.message())));
+                envelope.from(),
+                envelope.to(),
+                CODEC.decode(CODEC.encode(envelope.message())),
+                envelope.epochId());
     Link link = getLink(sent.from(), sent.to());
     if (link.blockCount > 0 || simulator.drawBoolean(conditions.lossProbability())) {
       simulator.traceEvent(() -> "drop " + sent);

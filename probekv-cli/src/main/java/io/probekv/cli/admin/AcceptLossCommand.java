@@ -1,18 +1,29 @@
 package io.probekv.cli.admin;
 
 import io.probekv.cli.common.ConnectOptions;
+import io.probekv.cli.common.ServerReplies;
 import io.probekv.cli.status.ClusterReport;
 import io.probekv.cli.status.ShardHealth;
+import io.probekv.client.ClientOptions;
+import io.probekv.core.loss.Loss;
+import io.probekv.core.loss.LossPlanner;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
-import io.probekv.protocol.cluster.PossibleLosses;
-import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.client.InspectReply;
+import io.probekv.protocol.client.InspectRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ClusterEpoch;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.io.IOException;
-import java.util.HashSet;
+import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -51,20 +62,28 @@ public final class AcceptLossCommand implements Callable<Integer> {
       names = "--loss-ids",
       split = ",",
       paramLabel = "ID",
-      description =
-          "The losses to accept, as the listing prints them. A loss that has grown needs its id.")
+      description = "The losses to accept, as the listing prints them. Any other loss is refused.")
   List<String> lossIds = List.of();
+
+  @Option(
+      names = "--lost-machines-are-off",
+      description =
+          "Confirm that the lost disks will never run again, and that every server that does not"
+              + " answer is stopped, not merely unreachable.")
+  boolean areLostMachinesOff;
 
   @Override
   public Integer call() throws IOException {
-    ClusterReport report =
-        ClusterReport.fetchReport(connect.getAddresses(), connect.createClientOptions());
-    List<ShardHealth> stopped =
-        report.shards().stream()
-            .filter(shard -> shard.possibleLoss() != null)
-            .filter(shard -> shardIds.isEmpty() || shardIds.contains(shard.id()))
+    ServerReplies<InspectReply.Version> versions =
+        ServerReplies.queryServers(
+            connect, new InspectRequest.GetVersion(), InspectReply.Version.class);
+    requireCurrentRelease(versions);
+    LossPlanner planner = collectInventories(versions.map());
+    List<Loss> losses =
+        planner.listLosses().stream()
+            .filter(loss -> shardIds.isEmpty() || shardIds.contains(loss.getGroupId()))
             .toList();
-    List<Integer> stoppedIds = stopped.stream().map(ShardHealth::id).toList();
+    List<Integer> stoppedIds = losses.stream().map(Loss::getGroupId).toList();
     for (int shardId : shardIds) {
       if (!stoppedIds.contains(shardId)) {
         throw new IllegalArgumentException(
@@ -73,36 +92,20 @@ public final class AcceptLossCommand implements Callable<Integer> {
                 + " in --shards does not wait for the acceptance of a loss; see 'probekv status'");
       }
     }
-    if (stopped.isEmpty()) {
-      printLine("No shard waits for the acceptance of a loss.");
-      for (ShardHealth shard : report.shards()) {
-        if (shard.state() == ShardHealth.State.UNAVAILABLE) {
-          printLine(shard.formatName() + " is unavailable: " + String.join("; ", shard.causes()));
-        }
-      }
+    if (losses.isEmpty()) {
+      printUnavailableShards(planner);
       return 0;
     }
-    stopped.forEach(shard -> printLine(shard.formatName() + ": " + shard.possibleLoss()));
-    printLine(
-        "Acknowledged transactions may be missing, or be applied only on their other shards.");
-    List<Integer> emptyIds =
-        stopped.stream()
-            .filter(shard -> ReplicaStatus.TOTAL_LOSS.equals(shard.possibleLoss()))
-            .map(ShardHealth::id)
-            .toList();
-    List<String> currentLossIds =
-        stopped.stream()
-            .map(shard -> PossibleLosses.computeLossId(shard.id(), getLoss(shard)))
-            .toList();
-    // A copy may have vanished since the listing from which the operator took --shards.
-    boolean isLossChanged =
-        lossIds.isEmpty()
-            ? stopped.stream().anyMatch(shard -> PossibleLosses.hasGrown(getLoss(shard)))
-            : !lossIds.containsAll(currentLossIds);
-    if (shardIds.isEmpty() || !emptyShardIds.containsAll(emptyIds) || isLossChanged) {
+    printLosses(losses, planner, versions);
+    List<Integer> emptyIds = losses.stream().filter(Loss::isEmpty).map(Loss::getGroupId).toList();
+    List<String> currentLossIds = losses.stream().map(Loss::computeId).toList();
+    if (shardIds.isEmpty()
+        || !areLostMachinesOff
+        || !emptyShardIds.containsAll(emptyIds)
+        || !lossIds.containsAll(currentLossIds)) {
       printLine(
-          "Nothing was changed. To accept that, repeat the command with "
-              + "--loss-ids "
+          "Nothing was changed. To accept that, repeat the command with --lost-machines-are-off"
+              + " --loss-ids "
               + String.join(",", currentLossIds)
               + " "
               + (emptyIds.isEmpty() ? "" : "--empty-shards " + formatIds(emptyIds) + " ")
@@ -110,39 +113,111 @@ public final class AcceptLossCommand implements Callable<Integer> {
               + formatIds(stoppedIds));
       return 1;
     }
-    resumeShards(report, stopped, currentLossIds);
+    ClusterRequest.StartEpoch plan = planner.createPlan(losses, new SecureRandom().nextLong());
+    executePlan(plan, planner.listAnsweringServers());
     printLine(
         "Resumed the shards "
             + stoppedIds
-            + ". They serve after 2 s, or 50 ms for each server if that is longer.");
+            + " in cluster epoch "
+            + ClusterEpoch.getNumber(plan.map().getEpochId())
+            + ". Each serves once its copy has reached a second server.");
     return 0;
   }
 
-  private void resumeShards(
-      ClusterReport report, List<ShardHealth> stopped, List<String> acceptedLossIds)
-      throws IOException {
-    Set<Integer> remainingIds = new HashSet<>(shardIds);
-    for (ClusterReport.ServerRow server : report.servers()) {
-      if (server.up()
-          && stopped.stream().anyMatch(shard -> shard.replicas().contains(server.id()))) {
-        new AdminClient(
-                List.of(server.address()),
-                connect.createClientOptions().withClusterId(report.clusterId()))
-            .callServer(
-                new ClusterRequest.AcceptLoss(shardIds, acceptedLossIds),
-                ClusterReply.Resumed.class)
-            .groupIds()
-            .forEach(remainingIds::remove);
-      }
-    }
-    if (!remainingIds.isEmpty()) {
-      throw new IOException(
-          "no server resumed the shards " + remainingIds + "; see 'probekv status'");
+  private static void requireCurrentRelease(ServerReplies<InspectReply.Version> versions) {
+    List<Integer> oldServerIds =
+        versions.replies().entrySet().stream()
+            .filter(entry -> entry.getValue().release().newestVersion() < ClusterVersions.THIRD)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!oldServerIds.isEmpty()) {
+      throw new IllegalArgumentException(
+          "servers "
+              + oldServerIds
+              + " run a release without cluster epochs; restart them with release "
+              + Release.getCurrent().name()
+              + " first");
     }
   }
 
-  private static String getLoss(ShardHealth shard) {
-    return Objects.requireNonNull(shard.possibleLoss());
+  private LossPlanner collectInventories(ClusterMap map) throws IOException {
+    ServerReplies<ClusterReply.ServerInventory> result =
+        ServerReplies.queryMembers(
+                map,
+                connect.createClientOptions(),
+                new ClusterRequest.GetInventory(),
+                ClusterReply.ServerInventory.class)
+            .requireReply();
+    return new LossPlanner(
+        result.map(),
+        result.replies().entrySet().stream()
+            .filter(entry -> entry.getKey() == entry.getValue().inventory().serverId())
+            .map(entry -> entry.getValue().inventory())
+            .toList());
+  }
+
+  private void printUnavailableShards(LossPlanner planner) throws IOException {
+    printLine("No shard waits for the acceptance of a loss.");
+    ClusterReport report =
+        ClusterReport.fetchReport(connect.getAddresses(), connect.createClientOptions());
+    for (ShardHealth shard : report.shards()) {
+      if (shard.state() == ShardHealth.State.UNAVAILABLE) {
+        printLine(shard.formatName() + " is unavailable: " + String.join("; ", shard.causes()));
+      }
+    }
+    planner.listObstacles().forEach(this::printLine);
+  }
+
+  private void printLosses(
+      List<Loss> losses, LossPlanner planner, ServerReplies<InspectReply.Version> versions) {
+    for (Loss loss : losses) {
+      for (ShardInfo group : loss.groups()) {
+        printLine(
+            ShardHealth.formatName(group.id(), group.firstSlot(), group.endSlot())
+                + (group.id() == loss.getGroupId()
+                    ? ": " + loss.formatDescription()
+                    : ": resumes with shard "
+                        + loss.getGroupId()
+                        + ", which has missed its split"));
+      }
+    }
+    printLine(
+        "Acknowledged transactions may be missing, or be applied only on their other shards.");
+    List<Integer> absentIds =
+        planner.getMap().servers().stream()
+            .map(ServerInfo::id)
+            .filter(serverId -> !planner.listAnsweringServers().contains(serverId))
+            .toList();
+    if (!absentIds.isEmpty()) {
+      printLine(
+          "Servers "
+              + absentIds
+              + " have not answered. Any later commits that they have of these shards are lost too.");
+    }
+    if (versions.replies().values().stream()
+        .allMatch(version -> version.clusterVersion() < ClusterVersions.THIRD)) {
+      printLine("The acceptance finalizes the upgrade, so no server can be rolled back after it.");
+    }
+  }
+
+  /** The first server refuses the plan of a concurrent command before any other has this one. */
+  private void executePlan(ClusterRequest.StartEpoch plan, List<Integer> serverIds)
+      throws IOException {
+    ClientOptions options =
+        connect
+            .createClientOptions()
+            .withClusterId(ClusterMap.formatClusterId(plan.map().clusterId()));
+    String firstAddress = Objects.requireNonNull(plan.map().findServer(serverIds.get(0))).address();
+    new AdminClient(List.of(firstAddress), options).callServer(plan, Reply.Ok.class);
+    Map<Integer, String> errors =
+        ServerReplies.queryMembers(plan.map(), options, plan, Reply.Ok.class).errors();
+    errors.keySet().retainAll(serverIds);
+    if (!errors.isEmpty()) {
+      throw new IOException(
+          "the epoch has started, but some servers did not confirm it: "
+              + errors
+              + "; run 'probekv accept-loss' again for any shard that stays stopped");
+    }
   }
 
   private static String formatIds(List<Integer> ids) {

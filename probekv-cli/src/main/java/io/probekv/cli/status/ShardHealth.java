@@ -2,7 +2,6 @@ package io.probekv.cli.status;
 
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.PossibleLosses;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.cluster.ShardInfo;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The health of one replication group, with the causes of any problem.
  *
  * @param leaderId 0 if no server reports that it leads
- * @param possibleLoss the commits that may be missing, if the group waits for {@code accept-loss}
+ * @param possibleLoss what its members have lost, if the group waits for {@code accept-loss}
  * @param size the leader's last measurement, or null if there is none
  */
 public record ShardHealth(
@@ -43,6 +42,10 @@ public record ShardHealth(
   }
 
   public String formatName() {
+    return formatName(id, firstSlot, endSlot);
+  }
+
+  public static String formatName(int id, int firstSlot, int endSlot) {
     return id == ClusterMap.PLACEMENT_GROUP_ID
         ? "placement group"
         : "shard " + id + " (slots " + firstSlot + "-" + (endSlot - 1) + ")";
@@ -102,8 +105,7 @@ public record ShardHealth(
         .filter(status -> voters.contains(status.serverId()))
         .map(ReplicaStatus::possibleLoss)
         .filter(Objects::nonNull)
-        // A restarted replica does not know that the loss has grown.
-        .max(Comparator.comparing(PossibleLosses::hasGrown))
+        .findFirst()
         .orElse(null);
   }
 

@@ -3,6 +3,7 @@ package io.probekv.core.node;
 import io.probekv.core.clock.ClusterClock;
 import io.probekv.core.clock.LogSummarizer;
 import io.probekv.core.flow.Costs;
+import io.probekv.core.loss.PlanExecutor;
 import io.probekv.core.placement.agent.Placement;
 import io.probekv.core.placement.group.PlacementCopyEditor;
 import io.probekv.core.placement.map.MembershipRules;
@@ -33,6 +34,7 @@ import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.cluster.SlowServer;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.protocol.peer.EpochMessage;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.RaftMessage;
@@ -62,6 +64,7 @@ public final class Node {
   private final Coordinator coordinator;
   private final ShardHost shardHost;
   private final ReplicaHost replicaHost;
+  private final PlanExecutor planExecutor;
 
   public Node(Loop loop, LogStore logStore, Store store, ServerContext context) {
     this.loop = loop;
@@ -106,9 +109,11 @@ public final class Node {
     // a failed one.
     replicaHost.restrictDeferredFollowers(
         () -> getRouter().getClusterMap().servers().size() > ClusterMap.REPLICATION_FACTOR);
-    replicaHost.setLossDelay(() -> StripeHints.computeLeaseMs(getRouter().getClusterMap()));
     replicaHost.setClusterVersion(this::getClusterVersion);
     replicaHost.setCopyEditorFactory(this::openCopy);
+    planExecutor =
+        new PlanExecutor(
+            loop, placement, replicaHost, context.activeVersion, StripeHints::computeLeaseMs);
     context.registerNode(loop.getLoopIndex(), this);
   }
 
@@ -232,6 +237,8 @@ public final class Node {
       shardHost.handleDetectorMessage(from, toShard);
     } else if (message instanceof DetectorMessage.ToCoordinator toCoordinator) {
       coordinator.getDetector().handleMessage(from, toCoordinator);
+    } else if (message instanceof EpochMessage toExecutor) {
+      planExecutor.handleMessage(from, toExecutor);
     } else if (message instanceof PlacementMessage.ClockReading reading) {
       clock.handleReading(from, reading);
     } else {
@@ -258,8 +265,11 @@ public final class Node {
             }
             onReply.accept(resumed);
           });
-    } else if (request instanceof ClusterRequest.AcceptLoss acceptance) {
-      replicaHost.acceptLoss(acceptance, onReply);
+    } else if (request instanceof ClusterRequest.LossRequest loss) {
+      Node first = context.getNode(0);
+      Consumer<Reply> returnReply =
+          reply -> first.loop.runOnLoop(loop.getLoopIndex(), () -> onReply.accept(reply));
+      loop.runOnLoop(0, () -> first.planExecutor.handleRequest(loss, returnReply));
     } else {
       placement.forwardRequest(request, onReply);
     }
@@ -272,6 +282,10 @@ public final class Node {
     }
     if (request instanceof ClusterRequest.UnversionedJoin) {
       return "a build before 1.0.0 is too old for this cluster; install release "
+          + context.activeVersion.getRelease().name();
+    }
+    if (request instanceof ClusterRequest.AcceptLoss) {
+      return "use the 'probekv accept-loss' of release "
           + context.activeVersion.getRelease().name();
     }
     if (request instanceof ClusterRequest.Split split) {

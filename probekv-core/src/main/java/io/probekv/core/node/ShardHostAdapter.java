@@ -6,7 +6,6 @@ import io.probekv.core.shard.Shard;
 import io.probekv.core.shard.ShardHost;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.protocol.cluster.ShardInfo;
-import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a {@link ShardHost} to placement, which does not depend on the shard package. */
@@ -43,20 +42,6 @@ final class ShardHostAdapter implements LocalShards {
   public boolean hasLargeLockLoad(int shardId) {
     Shard shard = shardHost.findShard(shardId);
     return shard != null && shard.hasLargeLockLoad();
-  }
-
-  @Override
-  public OptionalInt findServedEndSlot(int shardId, long minLossEpoch) {
-    Shard shard = shardHost.findShard(shardId);
-    return shard == null ? OptionalInt.empty() : shard.findServedEndSlot(minLossEpoch);
-  }
-
-  @Override
-  public void logServedSlots(int shardId, long lossEpoch, int endSlot) {
-    Shard shard = shardHost.findShard(shardId);
-    if (shard != null) {
-      shard.logServedSlots(lossEpoch, endSlot);
-    }
   }
 
   @Override

@@ -32,11 +32,8 @@ public interface ReplicaListener {
     return null;
   }
 
-  /**
-   * Returns the highest term of the map's groups that may descend from {@code groupId}, or 0. This
-   * call comes at once.
-   */
-  default long findMaxDescendantTerm(int groupId) {
+  /** See {@code ClusterMap.findResumptionTerm}. This call comes at once. */
+  default long findResumptionTerm(int groupId, int firstSlot) {
     return 0;
   }
 

@@ -8,14 +8,6 @@ public interface ReplicatedLog {
   /** The {@code childGroupId} of a {@link #forkGroup} that creates no group. Logs store it. */
   int NO_CHILD = -1;
 
-  /**
-   * Returns whether an accepted loss has left one voter, which must discard a child's slots before
-   * the other members can store its state. It must accept no new transaction.
-   */
-  default boolean isAwaitingSecondVoter() {
-    return false;
-  }
-
   /** Returns the server that is believed to lead the group, or 0. */
   int getLeaderId();
 

@@ -20,6 +20,19 @@ public interface Loop {
   /** Returns the server's number of loops. Group {@code g} belongs to loop {@code g % count}. */
   int getLoopCount();
 
+  /** Returns the id of the loop's cluster epoch. */
+  default long getEpochId() {
+    return 0;
+  }
+
+  /**
+   * Enters a cluster epoch. From now on the loop receives only what was sent in that epoch, and
+   * {@code EpochMessage}s. Any other message of a peer is replaced by its {@code SenderEpoch}.
+   */
+  default void setEpochId(long epochId) {
+    throw new UnsupportedOperationException("this loop has no peers");
+  }
+
   /** Returns a positive time for timeouts, which never decreases. It may be cached for one turn. */
   long getMonotonicMicros();
 

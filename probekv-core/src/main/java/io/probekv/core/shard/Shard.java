@@ -24,7 +24,6 @@ import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.List;
-import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,9 +58,6 @@ public final class Shard implements StateMachine {
   private boolean isCheckpointRequested;
   private boolean hasRejoinedGroup;
 
-  /** Before the first command, the term of the stored state's last entry. */
-  private long lastCommandTerm;
-
   /** The last decoded entry, which is loaded and then applied. */
   private byte @Nullable [] decodedEntry;
 
@@ -80,7 +76,6 @@ public final class Shard implements StateMachine {
     this.state = state;
     this.log = log;
     this.onClosed = onClosed;
-    lastCommandTerm = log.getAppliedTerm();
     prefetcher = new CommandPrefetcher(state, environment.keyLoader.getPrefetcher());
     deferredMessages =
         new DeferredMessages(
@@ -127,22 +122,6 @@ public final class Shard implements StateMachine {
   public void requestSplit(int splitSlot, int childShardId) {
     if (leader != null) {
       leader.getSplitter().requestSplit(new ShardCommand.Split(splitSlot, childShardId));
-    }
-  }
-
-  /** See {@link ShardState#findServedEndSlot}. */
-  public OptionalInt findServedEndSlot(long minLossEpoch) {
-    return state.findServedEndSlot(minLossEpoch);
-  }
-
-  /** Logs a {@link ShardCommand.ServedSlots}, if this replica leads. */
-  public void logServedSlots(long lossEpoch, int endSlot) {
-    if (leader != null) {
-      leader
-          .getLog()
-          .appendCommand(
-              new ShardCommand.RaiseCeiling(0, new ShardCommand.ServedSlots(lossEpoch, endSlot)),
-              CommandLog.NO_CALLBACK);
     }
   }
 
@@ -196,7 +175,6 @@ public final class Shard implements StateMachine {
 
   @Override
   public void applyCommand(long index, byte[] command) {
-    lastCommandTerm = log.getAppliedTerm();
     CommandLog.Proposal proposal = leader == null ? null : leader.getLog().takeProposal(index);
     List<ShardCommand> commands =
         proposal == null ? decodeCommands(command) : proposal.getCommands();
@@ -257,7 +235,6 @@ public final class Shard implements StateMachine {
     recordRejoin();
     state.setLeading(true);
     LeaderContext context = new LeaderContext(id, environment, state, log);
-    context.logServedSlots(lastCommandTerm);
     leader = new ShardLeader(context, pins);
     searches.announceLeadership();
   }

@@ -95,7 +95,8 @@ public final class ClientSession extends Session {
           new TxnReply.Pong(
               context.loop().getLoopCount(),
               ping.requestsTimestamp() ? readClusterTime() : 0,
-              ping.requestsWallClock() ? sampleWallClock() : null));
+              ping.requestsWallClock() ? sampleWallClock() : null,
+              context.loop().getEpochId()));
     } else {
       rollBack((TxnRequest.Rollback) request);
       sendReply(requestId, CoordinatorOperation.OK);

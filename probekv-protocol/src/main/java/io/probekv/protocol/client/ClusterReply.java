@@ -2,6 +2,7 @@ package io.probekv.protocol.client;
 
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.Inventory;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
@@ -45,6 +46,10 @@ public sealed interface ClusterReply extends Reply {
    */
   @Tag(36)
   record Resumed(List<Integer> groupIds, List<Integer> refusedGroupIds) implements ClusterReply {}
+
+  @Tag(37)
+  @Since(ClusterVersions.THIRD)
+  record ServerInventory(Inventory inventory) implements ClusterReply {}
 
   /** The answer to a request about the change feed. */
   @Tag(48)

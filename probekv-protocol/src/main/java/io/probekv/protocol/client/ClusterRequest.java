@@ -1,7 +1,9 @@
 package io.probekv.protocol.client;
 
 import io.probekv.protocol.cluster.BootstrapPlan;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.Resumption;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.wire.ClusterVersions;
@@ -53,20 +55,31 @@ public sealed interface ClusterRequest extends Request {
   @Tag(38)
   record TrustDisk(int serverId) implements ClusterRequest {}
 
-  /**
-   * Lets the receiver's replicas of {@code groupIds} resume although a quorum has lost its disks.
-   * The reply is {@link ClusterReply.Resumed}.
-   */
+  /** The {@code accept-loss} of releases before 1.2.0, which is refused. */
   @Tag(39)
   record AcceptLoss(
       List<Integer> groupIds,
       @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) List<String> lossIds)
-      implements ClusterRequest {
-    /** Accepts any current loss of {@code groupIds}. */
-    public AcceptLoss(List<Integer> groupIds) {
-      this(groupIds, List.of());
-    }
-  }
+      implements ClusterRequest {}
+
+  /**
+   * A request of {@code accept-loss}. It is read before {@code upgrade finalize} too, because that
+   * needs the placement group, which may be the lost one.
+   */
+  sealed interface LossRequest extends ClusterRequest {}
+
+  /** The reply is {@link ClusterReply.ServerInventory}. */
+  @Tag(42)
+  @Since(ClusterVersions.THIRD)
+  record GetInventory() implements LossRequest {}
+
+  /**
+   * Makes the receiver enter the last epoch of {@code map}, which finalizes the upgrade, and
+   * execute its part of {@code resumptions}. The reply is {@link Reply.Ok} once the epoch is saved.
+   */
+  @Tag(43)
+  @Since(ClusterVersions.THIRD)
+  record StartEpoch(ClusterMap map, List<Resumption> resumptions) implements LossRequest {}
 
   /**
    * Raises the cluster version if every member supports {@code clusterVersion}. The reply is {@link

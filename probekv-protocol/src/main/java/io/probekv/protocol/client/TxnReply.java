@@ -76,13 +76,15 @@ public sealed interface TxnReply extends Reply {
    *
    * @param timestamp the cluster's time, {@link #UNSET_TIMESTAMP}, or 0 if it was not requested
    * @param wallClock null if it was not requested, or the cluster's time is not known
+   * @param epochId that of the server's cluster epoch
    */
   @Tag(4)
   record Pong(
       int loopCount,
       @Since(value = ClusterVersions.SECOND, ignorable = true) long timestamp,
       @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
-          @Nullable WallClockSample wallClock)
+          @Nullable WallClockSample wallClock,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) long epochId)
       implements TxnReply {
     /** The timestamp of a server that has not learned the cluster's time yet. */
     public static final long UNSET_TIMESTAMP = 1;
@@ -92,7 +94,7 @@ public sealed interface TxnReply extends Reply {
     }
 
     public Pong(int loopCount, long timestamp) {
-      this(loopCount, timestamp, null);
+      this(loopCount, timestamp, null, 0);
     }
   }
 }

@@ -1,7 +1,9 @@
 package io.probekv.protocol.cluster;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -18,13 +20,15 @@ import org.jspecify.annotations.Nullable;
  * @param servers sorted by id
  * @param shards sorted by slot; they cover every slot
  * @param placementGroup has the id {@link #PLACEMENT_GROUP_ID} and no slots
+ * @param epochs one for each accepted loss, oldest first. The map has no entry of a lost log.
  */
 public record ClusterMap(
     @Fixed long clusterId,
     long version,
     List<ServerInfo> servers,
     List<ShardInfo> shards,
-    ShardInfo placementGroup) {
+    ShardInfo placementGroup,
+    @Since(value = ClusterVersions.THIRD, ignorable = true) List<ClusterEpoch> epochs) {
   public static final int PLACEMENT_GROUP_ID = 0;
   public static final int REPLICATION_FACTOR = 3;
   public static final int MAX_SERVERS = 4096;
@@ -47,6 +51,36 @@ public record ClusterMap(
             0,
             placementReplicas,
             placementReplicas.isEmpty() ? 0 : placementReplicas.get(0)));
+  }
+
+  public ClusterMap(
+      long clusterId,
+      long version,
+      List<ServerInfo> servers,
+      List<ShardInfo> shards,
+      ShardInfo placementGroup) {
+    this(clusterId, version, servers, shards, placementGroup, List.of());
+  }
+
+  public long getEpochId() {
+    return ClusterEpoch.getLastId(epochs);
+  }
+
+  /**
+   * Returns the term in which the last accepted loss resumed {@code firstSlot}, or the placement
+   * group if that is {@code groupId}; or 0. A log of the group from before that term is lost.
+   */
+  public long findResumptionTerm(int groupId, int firstSlot) {
+    for (int i = epochs.size() - 1; i >= 0; i--) {
+      if (epochs.get(i).hasResumed(groupId, firstSlot)) {
+        return epochs.get(i).getFirstTerm();
+      }
+    }
+    return 0;
+  }
+
+  private boolean isLost(ShardInfo group) {
+    return group.term() < findResumptionTerm(group.id(), group.firstSlot());
   }
 
   /** Returns {@code clusterId} as it appears in messages and file names. */
@@ -136,15 +170,26 @@ public record ClusterMap(
   public boolean isChangedBy(ShardInfo observed) {
     ShardInfo known =
         observed.id() == PLACEMENT_GROUP_ID ? placementGroup : findShard(observed.firstSlot());
-    return known.id() != observed.id() || !known.mergeWith(observed).equals(known);
+    return (known.id() != observed.id() || !known.mergeWith(observed).equals(known))
+        && !isLost(observed);
   }
 
   /** Merges observations of groups. Returns this instance if they add nothing. */
   public ClusterMap mergeGroups(List<ShardInfo> observations) {
     List<ShardInfo> changes = observations.stream().filter(this::isChangedBy).toList();
-    if (changes.isEmpty()) {
+    return changes.isEmpty() ? this : addGroups(changes);
+  }
+
+  /** Enters {@code history} if it continues this map's epochs. Otherwise returns this instance. */
+  public ClusterMap mergeEpochs(List<ClusterEpoch> history) {
+    if (history.size() <= epochs.size() || !ClusterEpoch.includesEpoch(history, getEpochId())) {
       return this;
     }
+    return new ClusterMap(clusterId, version, servers, shards, placementGroup, history)
+        .addGroups(history.stream().flatMap(epoch -> epoch.groups().stream()).toList());
+  }
+
+  private ClusterMap addGroups(List<ShardInfo> changes) {
     ShardInfo mergedPlacementGroup = placementGroup;
     List<ShardInfo> sorted = new ArrayList<>(shards);
     for (ShardInfo change : changes) {
@@ -154,6 +199,7 @@ public record ClusterMap(
         sorted.add(change);
       }
     }
+    sorted.removeIf(this::isLost);
     sorted.sort(Comparator.comparingInt(ShardInfo::firstSlot));
     List<ShardInfo> merged = new ArrayList<>(sorted.size());
     ShardInfo current = sorted.get(0);
@@ -166,20 +212,28 @@ public record ClusterMap(
       }
     }
     merged.add(current.withEndSlot(Key.SLOT_COUNT));
-    return new ClusterMap(clusterId, version, servers, merged, mergedPlacementGroup);
+    return new ClusterMap(clusterId, version, servers, merged, mergedPlacementGroup, epochs);
   }
 
-  /** Merges another view of the same cluster. Returns this instance if it adds nothing. */
+  /**
+   * Merges another view of the same cluster. Returns this instance if it adds nothing, or if each
+   * has an epoch that the other lacks.
+   */
   public ClusterMap mergeWith(ClusterMap other) {
-    ClusterMap base =
-        other.version > version
-            ? new ClusterMap(clusterId, other.version, other.servers, shards, placementGroup)
-            : this;
-    return base.mergeGroups(other.listGroups());
+    ClusterMap base = mergeEpochs(other.epochs);
+    if (!ClusterEpoch.includesEpoch(base.epochs, other.getEpochId())) {
+      return this;
+    }
+    return (other.version > version ? base.withServers(other.version, other.servers) : base)
+        .mergeGroups(other.listGroups());
   }
 
   public ClusterMap withVersion(long newVersion) {
-    return new ClusterMap(clusterId, newVersion, servers, shards, placementGroup);
+    return withServers(newVersion, servers);
+  }
+
+  private ClusterMap withServers(long newVersion, List<ServerInfo> newServers) {
+    return new ClusterMap(clusterId, newVersion, newServers, shards, placementGroup, epochs);
   }
 
   /** Applies those of {@code deltas} that continue from this map's version, in order. */
@@ -187,16 +241,17 @@ public record ClusterMap(
     long newVersion = version;
     List<ServerInfo> newServers = servers;
     List<ShardInfo> observations = new ArrayList<>();
+    ClusterMap base = this;
     for (MapDelta delta : deltas) {
       if (delta.version() == newVersion + 1) {
         newVersion++;
         newServers = delta.applyToServers(newServers);
         observations.addAll(delta.groups());
+        base = base.mergeEpochs(delta.epochs());
       }
     }
     return newVersion == version
         ? this
-        : new ClusterMap(clusterId, newVersion, newServers, shards, placementGroup)
-            .mergeGroups(observations);
+        : base.withServers(newVersion, newServers).mergeGroups(observations);
   }
 }

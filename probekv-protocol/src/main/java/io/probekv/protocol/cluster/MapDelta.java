@@ -1,5 +1,7 @@
 package io.probekv.protocol.cluster;
 
+import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.protocol.wire.Since;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -9,12 +11,22 @@ import java.util.List;
  *
  * @param servers added or changed servers
  * @param groups added or changed groups
+ * @param epochs all of the map's if there is a new one, and otherwise none
  */
 public record MapDelta(
     long version,
     List<ServerInfo> servers,
     List<Integer> deletedServerIds,
-    List<ShardInfo> groups) {
+    List<ShardInfo> groups,
+    @Since(ClusterVersions.THIRD) List<ClusterEpoch> epochs) {
+  public MapDelta(
+      long version,
+      List<ServerInfo> servers,
+      List<Integer> deletedServerIds,
+      List<ShardInfo> groups) {
+    this(version, servers, deletedServerIds, groups, List.of());
+  }
+
   List<ServerInfo> applyToServers(List<ServerInfo> previous) {
     if (servers.isEmpty() && deletedServerIds.isEmpty()) {
       return previous;

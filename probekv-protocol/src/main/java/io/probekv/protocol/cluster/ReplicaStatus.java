@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param membership the newest membership in the log, which may not be committed
  * @param followers the progress of every other member, on a leader only
  * @param waitReason why the replica cannot take full part in its group, or the empty string
- * @param possibleLoss if the replica waits for an operator to accept the loss of a quorum's disks,
- *     the commits that may be missing; otherwise null
+ * @param possibleLoss what the members have lost, if the replica waits for {@code accept-loss};
+ *     otherwise null
  */
 public record ReplicaStatus(
     int groupId,
@@ -27,10 +27,6 @@ public record ReplicaStatus(
     List<Follower> followers,
     String waitReason,
     @Nullable String possibleLoss) {
-  /** The {@code possibleLoss} of a group that can only resume empty. */
-  public static final String TOTAL_LOSS =
-      "no server has a copy, so all of its data is missing and it can only resume empty";
-
   /** The server ids follow it in the {@code waitReason} of a replica that serves no request. */
   public static final String CLOCK_WAIT_REASON = "waiting for the cluster's time from servers ";
 

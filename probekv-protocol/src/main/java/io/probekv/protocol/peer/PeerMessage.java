@@ -12,7 +12,8 @@ public sealed interface PeerMessage
         PlacementMessage,
         TokenMessage,
         RelayedMessage,
-        LinkPing {
+        LinkPing,
+        EpochMessage {
   /** Returns a group id or a loop index. The receiving loop is this value modulo the loop count. */
   int getRoutingKey();
 }

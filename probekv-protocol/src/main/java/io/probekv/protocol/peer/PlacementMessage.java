@@ -186,7 +186,7 @@ public sealed interface PlacementMessage extends PeerMessage {
     }
   }
 
-  /** Asks a member of a child whose split an accepted loss has removed from the sender's log. */
+  /** Reserved: only the {@code accept-loss} of release 1.1.0 sends it, and it is ignored. */
   @Tag(180)
   @Since(ClusterVersions.SECOND)
   record ChildQuery(int parentShardId, long parentTerm, int childShardId)
@@ -197,7 +197,7 @@ public sealed interface PlacementMessage extends PeerMessage {
     }
   }
 
-  /** The member's state of the child ends at {@code endSlot}, which is 0 without a state. */
+  /** Reserved, like {@link ChildQuery}. */
   @Tag(181)
   @Since(ClusterVersions.SECOND)
   record ChildReport(ChildQuery query, int endSlot, long term, boolean hasFoundRemoteState)

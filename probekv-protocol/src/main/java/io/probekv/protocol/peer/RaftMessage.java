@@ -92,7 +92,7 @@ public sealed interface RaftMessage extends PeerMessage {
   /** Store keys from {@code start} (inclusive) to {@code end} (exclusive). */
   record SnapshotRange(byte[] start, byte[] end) {}
 
-  /** Makes the receiver's retained copy the state of its group as of {@code position}. */
+  /** A part of the reserved {@link CopyQuery}. */
   record Restoration(LogPosition position, Membership membership) {}
 
   /** Tells the target of a leadership transfer to campaign at once. */
@@ -265,13 +265,7 @@ public sealed interface RaftMessage extends PeerMessage {
   @Tag(12)
   record MembershipCheck(int groupId, long membershipIndex) implements RaftMessage, ToMember {}
 
-  /**
-   * Asks whether a server has a copy of a group, whose keys are in {@code ranges}, before a loss is
-   * reported.
-   *
-   * @param restoration if set, the loss has been accepted, and the query needs no reply
-   * @param positionToRetain likewise; a replica whose log ends there becomes a retained copy
-   */
+  /** Reserved: only the {@code accept-loss} of earlier releases sends it, and it is ignored. */
   @Tag(15)
   record CopyQuery(
       int groupId,
@@ -283,15 +277,7 @@ public sealed interface RaftMessage extends PeerMessage {
           @Nullable LogPosition positionToRetain)
       implements RaftMessage {}
 
-  /**
-   * Answers a {@link CopyQuery}.
-   *
-   * @param missingGroup the group's entry in the server's map, or null if it may have a copy
-   * @param hasState whether its replica of the group has a complete state
-   * @param hasOverlap whether its replica of another group has keys of the ranges
-   * @param retainedTimestamp the timestamp of its retained copy, or 0 without one
-   * @param hasMissedSplit whether its replica of the group has keys outside the ranges
-   */
+  /** Reserved, like {@link CopyQuery}. */
   @Tag(16)
   record CopyReply(
       int groupId,
@@ -341,19 +327,13 @@ public sealed interface RaftMessage extends PeerMessage {
     }
   }
 
-  /**
-   * After a loss accepted in {@code term}, asks the server with the best log to append a membership
-   * of {@code voters}, if that log still ends at {@code lastPosition}.
-   */
+  /** Reserved, like {@link CopyQuery}. */
   @Tag(17)
   @Since(ClusterVersions.SECOND)
   record ReplaceVoters(int groupId, long term, LogPosition lastPosition, List<Integer> voters)
       implements RaftMessage {}
 
-  /**
-   * After a loss accepted in {@code term}, the sender cannot store the receiver's state, because a
-   * child has some of its keys. It does not vote while the best log ends at {@code lastPosition}.
-   */
+  /** Reserved, like {@link CopyQuery}. */
   @Tag(18)
   @Since(ClusterVersions.SECOND)
   record RangeOccupied(int groupId, long term, LogPosition lastPosition) implements RaftMessage {}

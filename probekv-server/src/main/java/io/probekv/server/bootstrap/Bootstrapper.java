@@ -292,12 +292,14 @@ public final class Bootstrapper implements AutoCloseable {
   /**
    * Saves {@code map} within about a second, without blocking. On a member of the placement group,
    * a map with a new server blocks until it is durable: after a power loss, that group may wait for
-   * the new server, whose join only a saved map can then answer.
+   * the new server, whose join only a saved map can then answer. So does a new cluster epoch.
    */
   public void saveMap(ClusterMap map) {
     unsavedMap.set(map);
     MembershipFile saved = getLatestFile();
-    if (map.placementGroup().hasMember(saved.server().id()) && map.hasServerOutside(saved.map())) {
+    if (map.getEpochId() != saved.map().getEpochId()
+        || (map.placementGroup().hasMember(saved.server().id())
+            && map.hasServerOutside(saved.map()))) {
       savePendingMap();
     }
   }

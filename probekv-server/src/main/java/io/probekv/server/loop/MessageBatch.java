@@ -2,6 +2,7 @@ package io.probekv.server.loop;
 
 import io.probekv.protocol.peer.PeerMessage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,12 +10,14 @@ import java.util.List;
 final class MessageBatch {
   private final List<Object> items = new ArrayList<>();
   private final IntArrayList senderIds = new IntArrayList();
+  private final LongArrayList epochIds = new LongArrayList();
 
   /** The cost of the messages, in a batch for another loop. */
   long sizeBytes;
 
   /** A negative {@code senderId} is the negated id of the server to send {@code message} to. */
-  void addMessage(int senderId, PeerMessage message) {
+  void addMessage(int senderId, long epochId, PeerMessage message) {
+    epochIds.add(epochId);
     items.add(message);
     senderIds.add(senderId);
   }
@@ -22,6 +25,7 @@ final class MessageBatch {
   void addTask(Runnable task) {
     items.add(task);
     senderIds.add(0);
+    epochIds.add(0);
   }
 
   boolean isEmpty() {
@@ -33,20 +37,24 @@ final class MessageBatch {
     return items;
   }
 
-  /** Delivers the current items and removes them. Items added meanwhile stay for the next call. */
-  void deliverTo(ServerLoop.MessageHandler receiver, ServerLoop.MessageHandler network) {
+  /**
+   * Delivers the current items and removes them. Items added meanwhile stay for the next call. It
+   * drops a message that was added in another cluster epoch than that of {@code loop}.
+   */
+  void deliverTo(
+      ServerLoop loop, ServerLoop.MessageHandler receiver, ServerLoop.MessageHandler network) {
     int itemCount = items.size();
     for (int i = 0; i < itemCount; i++) {
       int senderId = senderIds.getInt(i);
       if (senderId == 0) {
         ((Runnable) items.get(i)).run();
-      } else if (senderId < 0) {
-        network.handleMessage(-senderId, (PeerMessage) items.get(i));
-      } else {
-        receiver.handleMessage(senderId, (PeerMessage) items.get(i));
+      } else if (epochIds.getLong(i) == loop.getEpochId()) {
+        (senderId < 0 ? network : receiver)
+            .handleMessage(Math.abs(senderId), (PeerMessage) items.get(i));
       }
     }
     items.subList(0, itemCount).clear();
     senderIds.removeElements(0, itemCount);
+    epochIds.removeElements(0, itemCount);
   }
 }

@@ -87,6 +87,7 @@ public final class ServerLoop implements Loop, Executor {
   private volatile Consumer<RuntimeException> failureHandler = FatalErrors::haltProcess;
   private int serverId;
   private int serverCount;
+  private long epochId;
   private boolean isTurnOpen;
   private long turnStartNanos;
   private long wallClockMicros;
@@ -181,6 +182,16 @@ public final class ServerLoop implements Loop, Executor {
   @Override
   public int getServerId() {
     return serverId;
+  }
+
+  @Override
+  public long getEpochId() {
+    return epochId;
+  }
+
+  @Override
+  public void setEpochId(long epochId) {
+    this.epochId = epochId;
   }
 
   @Override
@@ -374,7 +385,7 @@ public final class ServerLoop implements Loop, Executor {
       }
       batch.sizeBytes += Costs.estimateMessage(message);
     }
-    batch.addMessage(senderId, message);
+    batch.addMessage(senderId, epochId, message);
   }
 
   private void runTask(Runnable task) {
@@ -436,7 +447,7 @@ public final class ServerLoop implements Loop, Executor {
 
   private void deliverBatch(MessageBatch batch) {
     prefetcher.accept(batch.getItems());
-    batch.deliverTo(receiver, network);
+    batch.deliverTo(this, receiver, network);
   }
 
   private static void runQueuedTasks(ArrayDeque<Runnable> tasks) {

@@ -20,6 +20,7 @@ import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.FeedReply;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.UnsupportedVersionException;
@@ -185,7 +186,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     input.limitElements(MAX_REQUEST_ELEMENTS);
     try {
       requestId = input.readVarLong();
-      request = Request.CODEC.read(input, context.getRequestVersion());
+      request = readRequest(input, context.getRequestVersion());
     } catch (UnsupportedVersionException e) {
       // Its envelope has been consumed, so the connection's other requests can go on.
       sendReply(requestId, Reply.Failure.of(ErrorCode.ERR, String.valueOf(e.getMessage())));
@@ -216,6 +217,24 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       dispatchRequest(requestId, request);
     } catch (RuntimeException | Error e) {
       FatalErrors.haltProcess(e);
+    }
+  }
+
+  /**
+   * Reads a request at {@code clusterVersion}, unless it is a {@link ClusterRequest.LossRequest}.
+   */
+  private static Request readRequest(WireReader input, int clusterVersion) {
+    if (clusterVersion >= ClusterVersions.THIRD) {
+      return Request.CODEC.read(input, clusterVersion);
+    }
+    WireReader duplicate = input.duplicate();
+    try {
+      return Request.CODEC.read(input, clusterVersion);
+    } catch (UnsupportedVersionException e) {
+      if (!(Request.CODEC.read(duplicate) instanceof ClusterRequest.LossRequest request)) {
+        throw e;
+      }
+      return request;
     }
   }
 
@@ -282,6 +301,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         || (request instanceof ClusterRequest
             && !(request instanceof ClusterRequest.GetMap
                 || (request instanceof ClusterRequest.Feed feed && !feed.isAdministration())
+                || request instanceof ClusterRequest.GetInventory
                 || request instanceof ClusterRequest.GetIdentity))) {
       String text = request.toString();
       LOG.info(

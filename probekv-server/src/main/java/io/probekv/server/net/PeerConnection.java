@@ -13,6 +13,7 @@ import io.probekv.core.flow.MemoryCharge;
 import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.protocol.peer.EpochMessage;
 import io.probekv.protocol.peer.LinkPing;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.ShardMessage;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An established connection between two servers, which carries peer messages in both directions.
+ * Each direction starts in cluster epoch 0, and a {@code SenderEpoch} precedes those of another.
  */
 final class PeerConnection extends ChannelInboundHandlerAdapter {
   static final Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
@@ -65,6 +67,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private final MemoryCharge charge;
   private final boolean hasKernelTimeout;
   private boolean hasReadFrame;
+  private long sentEpochId;
+  private long receivedEpochId;
   private volatile @Nullable String versionMismatch;
 
   PeerConnection(
@@ -122,6 +126,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   }
 
   void sendMessage(PeerMessage message) {
+    if (sentEpochId != loop.getEpochId()) {
+      // The unwritten messages are from the previous epoch.
+      sentEpochId = loop.getEpochId();
+      pendingMessages.clear();
+      backlog.clear();
+      CODEC.write(writer.beginMessage(), new EpochMessage.SenderEpoch(sentEpochId));
+    }
     pendingMessages.add(message);
     if (message instanceof ShardMessage.QueryUnresolved
         || message instanceof ShardMessage.UnresolvedReport) {
@@ -147,7 +158,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     } else {
       List<PeerMessage> delayed = pendingMessages;
       pendingMessages = new ArrayList<>();
-      var unused = loop.scheduleNanos(delayNanos, () -> writeMessages(delayed));
+      long epochId = sentEpochId;
+      var unused =
+          loop.scheduleNanos(
+              delayNanos, () -> writeMessages(epochId == sentEpochId ? delayed : List.of()));
     }
   }
 
@@ -212,10 +226,16 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
     while (input.hasRemaining()) {
       PeerMessage message = CODEC.read(input);
-      if (message instanceof LinkPing ping && !ping.isReply()) {
-        sendMessage(new LinkPing(true));
-      } else {
+      if (message instanceof EpochMessage.SenderEpoch sender) {
+        receivedEpochId = sender.epochId();
+      }
+      if (!(message instanceof LinkPing ping)) {
+        PeerMessage notice = EpochMessage.checkEpochs(message, receivedEpochId, loop.getEpochId());
+        receiver.handleMessage(peerId, notice == null ? message : notice);
+      } else if (ping.isReply()) {
         receiver.handleMessage(peerId, message);
+      } else {
+        sendMessage(new LinkPing(true));
       }
     }
   }

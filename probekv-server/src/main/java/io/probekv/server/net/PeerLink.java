@@ -43,6 +43,7 @@ final class PeerLink {
   private boolean isDialing;
   private volatile boolean hasDialFailed;
   private long nextDialMs;
+  private long waitingEpochId;
 
   /**
    * The mismatch of the connection that the current one replaced, until the current one delivers a
@@ -75,6 +76,7 @@ final class PeerLink {
       connection.sendMessage(message);
       return;
     }
+    dropMessagesOfEarlierEpoch();
     if (!DropPolicy.shouldDrop(message, waitingCharge.getBytes(), loop.getMemory())) {
       waitingMessages.add(message);
       waitingCharge.addBytes(Costs.estimateMessage(message));
@@ -192,8 +194,16 @@ final class PeerLink {
       connectedAtMs = loop.getMonotonicMs();
     }
     hasDialFailed = false;
+    dropMessagesOfEarlierEpoch();
     waitingMessages.forEach(attached::sendMessage);
     clearWaitingMessages();
+  }
+
+  private void dropMessagesOfEarlierEpoch() {
+    if (waitingEpochId != loop.getEpochId()) {
+      waitingEpochId = loop.getEpochId();
+      clearWaitingMessages();
+    }
   }
 
   private void clearWaitingMessages() {

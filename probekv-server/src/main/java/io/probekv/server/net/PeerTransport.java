@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
+import io.probekv.protocol.peer.EpochMessage;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.RaftMessage;
@@ -125,10 +126,11 @@ public final class PeerTransport {
     }
   }
 
-  /** Elections and clocks never depend on a third server, and no message takes two. */
+  /** Elections, clocks and epochs never depend on a third server, and no message takes two. */
   private static boolean isRelayable(PeerMessage message) {
     return !(message instanceof RaftMessage
         || message instanceof PlacementMessage.ClockReading
+        || message instanceof EpochMessage
         || message instanceof RelayedMessage);
   }
 

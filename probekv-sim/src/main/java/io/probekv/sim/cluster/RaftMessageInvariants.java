@@ -20,6 +20,7 @@ public final class RaftMessageInvariants implements Predicate<Envelope> {
   private record KnownEntry(long previousTerm, int type, int payloadHash) {}
 
   private static final class Group {
+    long firstTerm;
     final Map<Long, Integer> leadersByTerm = new HashMap<>();
     final Map<LogPosition, KnownEntry> entries = new HashMap<>();
     final Long2LongOpenHashMap committedTermsByIndex = new Long2LongOpenHashMap();
@@ -30,9 +31,10 @@ public final class RaftMessageInvariants implements Predicate<Envelope> {
 
   private final Int2ObjectOpenHashMap<Group> groups = new Int2ObjectOpenHashMap<>();
 
-  /** Allows the loss of what {@code groupId} has committed so far. Later commits are checked. */
-  public void forgetCommits(int groupId) {
+  /** Checks {@code groupId} only from {@code term} on, in which an accepted loss resumes it. */
+  public void resumeGroup(int groupId, long term) {
     Group group = groups.computeIfAbsent(groupId, unused -> new Group());
+    group.firstTerm = term;
     group.committedTermsByIndex.clear();
     group.commitsByLeaderTerm.clear();
   }
@@ -42,7 +44,7 @@ public final class RaftMessageInvariants implements Predicate<Envelope> {
     if (envelope.message() instanceof RaftMessage.Append append) {
       Group group = groups.computeIfAbsent(append.groupId(), unused -> new Group());
       LogPosition last = checkLogMatching(group, append, envelope);
-      if (append.header().catchUpId() == 0) {
+      if (append.header().catchUpId() == 0 && append.header().term() >= group.firstTerm) {
         checkLeader(group, append, envelope);
         checkCommit(group, append, last, envelope);
       }

@@ -1,14 +1,10 @@
 package io.probekv.sim.fault;
 
-import static java.util.Objects.requireNonNull;
-
-import io.probekv.core.shard.Shard;
-import io.probekv.protocol.client.ClusterRequest;
-import io.probekv.protocol.cluster.ReplicaStatus;
-import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.core.loss.Loss;
 import io.probekv.sim.SeedRange;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.batch.Coverage;
+import io.probekv.sim.cluster.LossOperator;
 import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.load.StripeChurn;
@@ -97,15 +93,11 @@ final class AcceptLossScenario {
         "stopped after accept-loss",
         RESUME_TIMEOUT_MS,
         () -> {
-          cluster.getServers().forEach(this::acceptReportedLoss);
+          acceptListedLosses();
           return operations.getPendingJoinCount() > 0
               ? "a join is pending, and " + cluster.findHealthProblem()
               : cluster.findHealthProblem();
         });
-  }
-
-  private static boolean hasSlot(Shard shard, int slot) {
-    return slot >= shard.getFirstSlot() && slot < shard.getEndSlot();
   }
 
   private void checkTransfers() {
@@ -115,38 +107,11 @@ final class AcceptLossScenario {
     load.checkBalances();
   }
 
-  private void acceptReportedLoss(SimServer server) {
-    List<Integer> groupIds =
-        server.getStatuses().stream()
-            .filter(status -> status.possibleLoss() != null)
-            .map(ReplicaStatus::groupId)
-            .toList();
-    if (!groupIds.isEmpty()) {
-      simulator.traceEvent(() -> "accept-loss of " + groupIds + " at server " + server.getId());
-      coverage.addCount("accepted losses", groupIds.size());
-      groupIds.forEach(this::forgetCommits);
-      if (groupIds.stream()
-          .anyMatch(
-              id ->
-                  requireNonNull(requireNonNull(server.findStatus(id)).possibleLoss())
-                      .contains("no server has a copy"))) {
-        coverage.addCount("accepted losses of every copy", 1);
-      }
-      server.openConnection(0).sendRequest(new ClusterRequest.AcceptLoss(groupIds), reply -> {});
-    }
-  }
-
-  /** The loss includes the children of splits that a surviving replica has not applied. */
-  private void forgetCommits(int groupId) {
-    cluster.allowDiscardedStates();
-    cluster.getRaftInvariants().forgetCommits(groupId);
-    for (SimServer server : cluster.getServers()) {
-      Shard survivor = server.findShard(groupId);
-      for (ShardInfo shard : cluster.getMap().shards()) {
-        if (survivor != null && hasSlot(survivor, shard.firstSlot())) {
-          cluster.getRaftInvariants().forgetCommits(shard.id());
-        }
-      }
+  private void acceptListedLosses() {
+    for (Loss loss : new LossOperator(cluster).acceptLosses(groupId -> true)) {
+      cluster.allowDiscardedStates();
+      coverage.addCount("accepted losses", 1);
+      coverage.addCount("accepted losses of every copy", loss.isEmpty() ? 1 : 0);
     }
   }
 }

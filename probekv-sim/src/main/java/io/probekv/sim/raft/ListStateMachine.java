@@ -39,7 +39,7 @@ final class ListStateMachine implements StateMachine {
   private static final Codec<Command> CODEC = Codec.of(Command.class);
 
   final int groupId;
-  final ReplicatedLog log;
+  private final @Nullable ReplicatedLog log;
   final int firstSlot;
   private final ListModel model;
   private final int[] lengths = new int[ListModel.SLOT_COUNT];
@@ -48,7 +48,8 @@ final class ListStateMachine implements StateMachine {
   private boolean isLeader;
   private boolean isClosed;
 
-  ListStateMachine(int groupId, ReplicatedLog log, Store store, ListModel model) {
+  /** Without a {@code log}, it is only a copy for {@link ListCopyEditor}. */
+  ListStateMachine(int groupId, @Nullable ReplicatedLog log, Store store, ListModel model) {
     this.groupId = groupId;
     this.log = log;
     this.model = model;
@@ -75,6 +76,10 @@ final class ListStateMachine implements StateMachine {
     return StoreKeys.encodeMetadataKey(groupId, "list/range");
   }
 
+  ReplicatedLog getLog() {
+    return requireNonNull(log);
+  }
+
   boolean isLeader() {
     return isLeader;
   }
@@ -88,20 +93,21 @@ final class ListStateMachine implements StateMachine {
   }
 
   void proposeCommand(Command command) {
-    log.propose(
-        CODEC.encode(
-            command.childGroupId() == 0
-                ? command
-                : new Command(
-                    command.slot(),
-                    0,
-                    command.childGroupId(),
-                    command.padding(),
-                    log.getForkIncarnations())));
+    getLog()
+        .propose(
+            CODEC.encode(
+                command.childGroupId() == 0
+                    ? command
+                    : new Command(
+                        command.slot(),
+                        0,
+                        command.childGroupId(),
+                        command.padding(),
+                        getLog().getForkIncarnations())));
   }
 
-  @Override
-  public void applyCommand(long index, byte[] bytes) {
+  /** Applies {@code bytes} unless it is a split, and returns the command. */
+  Command appendValue(byte[] bytes) {
     Command command = CODEC.decode(bytes);
     int slot = command.slot();
     if (ownsSlot(slot) && command.childGroupId() == 0) {
@@ -109,11 +115,20 @@ final class ListStateMachine implements StateMachine {
           StoreKeys.encodeDataKey(slot, ByteBuffer.allocate(4).putInt(lengths[slot]).array());
       model.checkValue(slot, lengths[slot]++, command.value());
       dirtyValues.add(writer -> writer.put(key, bytes));
-    } else if (ownsSlot(slot) && slot > firstSlot) {
-      log.forkGroup(
-          command.childGroupId(),
-          createState(command.childGroupId(), slot, endSlot),
-          command.incarnations());
+    }
+    return command;
+  }
+
+  @Override
+  public void applyCommand(long index, byte[] bytes) {
+    Command command = appendValue(bytes);
+    int slot = command.slot();
+    if (command.childGroupId() != 0 && ownsSlot(slot) && slot > firstSlot) {
+      getLog()
+          .forkGroup(
+              command.childGroupId(),
+              createState(command.childGroupId(), slot, endSlot),
+              command.incarnations());
       endSlot = slot;
     }
   }

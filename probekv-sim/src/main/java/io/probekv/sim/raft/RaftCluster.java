@@ -2,9 +2,12 @@ package io.probekv.sim.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.host.ReplicaHost;
 import io.probekv.core.storage.log.LogSettings;
 import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.cluster.Resumption;
+import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
@@ -13,6 +16,8 @@ import io.probekv.sim.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -34,6 +39,11 @@ final class RaftCluster {
   private final long retainedLogBytes;
   int clusterVersion = ClusterVersions.getNewestSupported();
   private long lastValue;
+
+  /** Stands in for the map's epochs, which every server knows at once. */
+  final Map<Integer, ShardInfo> resumedGroups = new TreeMap<>();
+
+  long epochNumber;
 
   RaftCluster(Simulator simulator, int serverCount, long retainedLogBytes) {
     this(simulator, serverCount, retainedLogBytes, List.of(1, 2, 3));
@@ -89,6 +99,34 @@ final class RaftCluster {
     servers.remove(servers.size() - 1);
     servers.set(survivor.id - 1, survivor);
     survivor.takeOverLinks();
+  }
+
+  /**
+   * Resumes a group that has reported a lost quorum from the log and the voters of {@code source}.
+   */
+  void acceptLoss(int groupId, RaftServer source) {
+    List<RaftServer> running = servers.stream().filter(RaftServer::isActive).toList();
+    if (running.stream()
+        .flatMap(server -> server.collectInventory().stream())
+        .noneMatch(replica -> replica.groupId() == groupId && !replica.lostQuorumIds().isEmpty())) {
+      throw new AssertionError("no lost quorum of group " + groupId + describeReplicas());
+    }
+    ReplicaStatus status = requireNonNull(source.findStatus(groupId));
+    long term = ++epochNumber * LossEpochs.TERM_COUNT;
+    long index = status.lastIndex() + 1;
+    ShardInfo group =
+        new ShardInfo(
+            groupId,
+            0,
+            ListModel.SLOT_COUNT,
+            status.membership().voters(),
+            source.id,
+            List.of(),
+            LossEpochs.encodeVersion(term, index),
+            term);
+    resumedGroups.put(groupId, group);
+    running.forEach(
+        server -> server.startEpoch(new Resumption(group, index, source.id, false, List.of())));
   }
 
   long drawValue() {

@@ -10,9 +10,11 @@ import io.probekv.core.replication.host.LocalReplicas;
 import io.probekv.core.replication.host.ReplicaHost;
 import io.probekv.core.storage.Store;
 import io.probekv.protocol.client.ClusterReply;
-import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.cluster.Inventory;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.cluster.Resumption;
+import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.SimLoop;
@@ -59,9 +61,15 @@ final class RaftServer implements ReplicaListener {
               localReplicas,
               (groupId, log) -> openMachine(groupId, log, store),
               this);
-      loop.setMessageHandler((from, message) -> handleMessage(host, from, (RaftMessage) message));
+      loop.setMessageHandler(
+          (from, message) -> {
+            if (message instanceof RaftMessage toReplica) {
+              handleMessage(host, from, toReplica);
+            }
+          });
       host.setClusterVersion(() -> cluster.clusterVersion);
       hosts.add(host);
+      prepareForEpoch(loop.getLoopIndex());
       host.start();
     }
   }
@@ -69,6 +77,38 @@ final class RaftServer implements ReplicaListener {
   @Override
   public List<Integer> listKnownServers() {
     return cluster.servers.stream().map(server -> server.id).toList();
+  }
+
+  @Override
+  public @Nullable ShardInfo findKnownGroup(int groupId) {
+    return cluster.resumedGroups.get(groupId);
+  }
+
+  @Override
+  public long findResumptionTerm(int groupId, int firstSlot) {
+    ShardInfo group = findKnownGroup(groupId);
+    return group == null ? 0 : group.term();
+  }
+
+  private void prepareForEpoch(int loopIndex) {
+    if (cluster.epochNumber > 0) {
+      Store store = disk.getStore(loopIndex);
+      getHost(loopIndex)
+          .setCopyEditorFactory(
+              id -> new ListCopyEditor(new ListStateMachine(id, null, store, new ListModel())));
+      getProcess().getLoop(loopIndex).setEpochId(cluster.epochNumber);
+    }
+  }
+
+  /** Enters the cluster's new epoch, and executes this server's part of {@code resumption}. */
+  void startEpoch(Resumption resumption) {
+    for (int loopIndex = 0; loopIndex < hosts.size(); loopIndex++) {
+      prepareForEpoch(loopIndex);
+      getHost(loopIndex).quarantineLostLogs();
+    }
+    if (id == resumption.sourceId() || resumption.group().hasMember(id)) {
+      getHost().resumeGroup(resumption, 0);
+    }
   }
 
   private void handleMessage(ReplicaHost host, int from, RaftMessage message) {
@@ -118,15 +158,12 @@ final class RaftServer implements ReplicaListener {
     return awaitReply(getHost()::trustDisk);
   }
 
-  ClusterReply.Resumed acceptLoss() {
-    return awaitReply(
-        onReply ->
-            getHost()
-                .acceptLoss(new ClusterRequest.AcceptLoss(List.of(RaftCluster.GROUP_ID)), onReply));
+  List<Inventory.Replica> collectInventory() {
+    return awaitReply(getHost()::collectInventory);
   }
 
-  private ClusterReply.Resumed awaitReply(Consumer<Consumer<ClusterReply.Resumed>> request) {
-    CompletableFuture<ClusterReply.Resumed> reply = new CompletableFuture<>();
+  private <R> R awaitReply(Consumer<Consumer<R>> request) {
+    CompletableFuture<R> reply = new CompletableFuture<>();
     request.accept(reply::complete);
     cluster.waitUntil("the reply of server " + id, reply::isDone);
     return reply.join();
@@ -244,12 +281,14 @@ final class RaftServer implements ReplicaListener {
   void startRead(int slot, IntConsumer onRead) {
     ListStateMachine owner = getOwner(slot);
     int committedLength = cluster.model.getLength(slot);
-    owner.log.confirmLeadership(
-        () -> {
-          if (owner.ownsSlot(slot) && owner.getLength(slot) < committedLength) {
-            throw new AssertionError("stale read of slot " + slot + " on server " + id);
-          }
-          onRead.accept(owner.getLength(slot));
-        });
+    owner
+        .getLog()
+        .confirmLeadership(
+            () -> {
+              if (owner.ownsSlot(slot) && owner.getLength(slot) < committedLength) {
+                throw new AssertionError("stale read of slot " + slot + " on server " + id);
+              }
+              onRead.accept(owner.getLength(slot));
+            });
   }
 }

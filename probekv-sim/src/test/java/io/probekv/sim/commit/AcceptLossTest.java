@@ -7,7 +7,6 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.PlacementMessage;
@@ -16,6 +15,7 @@ import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.protocol.stripe.StripeValue;
 import io.probekv.sim.Envelope;
+import io.probekv.sim.cluster.LossOperator;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.disk.SimDisk;
 import java.util.ArrayList;
@@ -28,6 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two disks of a group are lost after its third replica has missed some entries. */
 final class AcceptLossTest extends TwoShardFixture {
+  private final LossOperator operator = new LossOperator(cluster);
+
   @Test
   void deposedLeaderDiscardsACommitThatItsSuccessorAborted() {
     cluster.allowDiscardedStates();
@@ -157,14 +159,14 @@ final class AcceptLossTest extends TwoShardFixture {
   }
 
   @Test
-  void parentRefusesACommitWithALostChildThatItsMapLacks() {
+  void parentWhoseMapLacksTheChildLearnsOfItFromThePlan() {
     Key parentKey = findKeyBefore(secondKey);
     List<SimServer> victims = stopSurvivor(2, observer);
     splitAt(secondKey.getSlot());
     Runnable resumeMaps = withholdMapsFromLeader(2, observer);
     destroyDisks(victims, observer);
     acceptLosses();
-    assertThat(observer.getMap().shards()).hasSize(2);
+    assertThat(observer.getMap().shards()).hasSize(3);
     var unused =
         beginTransaction(coordinator).commit(createAdd(parentKey, 1), createAdd(secondKey, 1));
     simulator.runForMs(1000);
@@ -320,7 +322,7 @@ final class AcceptLossTest extends TwoShardFixture {
     network.isolateServer(observer.getId());
     destroyDisks(victims, observer);
     simulator.runForMs(10_000);
-    assertThat(victims).allMatch(server -> server.findStatus(2).possibleLoss() == null);
+    assertThat(operator.findLoss(2)).isNull();
 
     network.healPartitions();
     checkShardWaitsForAcceptance(2, victims);
@@ -345,8 +347,7 @@ final class AcceptLossTest extends TwoShardFixture {
     observer.getDisk().restoreImage(originalImage);
     simulator.runForMs(5000);
 
-    cluster.getRaftInvariants().forgetCommits(2);
-    victims.forEach(server -> acceptLoss(server, List.of(2)));
+    assertThat(operator.acceptLosses(id -> id == 2)).isEmpty();
     simulator.runForMs(10_000);
     observer.start();
     acceptLosses();
@@ -371,8 +372,7 @@ final class AcceptLossTest extends TwoShardFixture {
     member.getDisk().restoreImage(originalImage);
     simulator.runForMs(5000);
 
-    cluster.getRaftInvariants().forgetCommits(2);
-    acceptLoss(victims.get(1), List.of(2));
+    assertThat(operator.acceptLosses(id -> id == 2)).isEmpty();
     simulator.runForMs(10_000);
     member.start();
     acceptLosses();
@@ -387,8 +387,7 @@ final class AcceptLossTest extends TwoShardFixture {
     destroyDisks(victims, observer);
     checkShardWaitsForAcceptance(0, victims);
 
-    cluster.getRaftInvariants().forgetCommits(0);
-    cluster.getServers().forEach(server -> acceptLoss(server, List.of(0)));
+    operator.acceptLosses(id -> id == 0);
     checkShardWaitsForAcceptance(2, victims);
     assertThat(cluster.getLeaderId(0)).isNotZero();
   }
@@ -422,7 +421,7 @@ final class AcceptLossTest extends TwoShardFixture {
     destroyDisks(victims, observer);
     simulator.runForMs(10_000);
     assertThat(victims).allMatch(server -> server.findStatus(2).possibleLoss() != null);
-    assertThat(victims).allMatch(server -> server.findStatus(childId).possibleLoss() == null);
+    assertThat(operator.findLoss(childId)).isNull();
   }
 
   @Test
@@ -485,9 +484,7 @@ final class AcceptLossTest extends TwoShardFixture {
     newVoter.kill();
     destroyDisks(victims, observer);
     simulator.runForMs(5000);
-    assertThat(victims)
-        .allMatch(
-            server -> server.findStatus(2) == null || server.findStatus(2).possibleLoss() == null);
+    assertThat(operator.findLoss(2)).isNull();
     newVoter.start();
     cluster.waitUntilHealthy();
     assertThat(readBothKeys()).containsExactly("1", "1");
@@ -515,8 +512,9 @@ final class AcceptLossTest extends TwoShardFixture {
     simulator.runForMs(15_000);
     assertThat(cluster.getLeaderId(shardId)).isZero();
     for (SimServer victim : victims) {
-      assertThat(victim.findStatus(shardId).possibleLoss()).contains("no server has a copy");
+      assertThat(victim.findStatus(shardId).possibleLoss()).contains("no member has a copy");
     }
+    assertThat(operator.findLoss(shardId).isEmpty()).isTrue();
   }
 
   private void checkSecondKeyStartsEmpty() {
@@ -547,16 +545,8 @@ final class AcceptLossTest extends TwoShardFixture {
 
   private void acceptLosses() {
     simulator.runForMs(3000);
-    IntStream.rangeClosed(0, 3).forEach(cluster.getRaftInvariants()::forgetCommits);
-    for (SimServer server : cluster.getServers()) {
-      acceptLoss(server, server.getStatuses().stream().map(ReplicaStatus::groupId).toList());
-    }
+    operator.acceptLosses(groupId -> true);
     simulator.runForMs(5000);
-  }
-
-  private void acceptLoss(SimServer server, List<Integer> groupIds) {
-    cluster.awaitReply(
-        server.openConnection(0).sendRequest(new ClusterRequest.AcceptLoss(groupIds)));
   }
 
   private void splitAt(int slot) {

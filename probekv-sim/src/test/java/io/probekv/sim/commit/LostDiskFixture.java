@@ -8,11 +8,14 @@ import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.sim.Envelope;
+import io.probekv.sim.cluster.LossOperator;
 import io.probekv.sim.cluster.SimServer;
 import java.util.List;
 
 /** Moves single replicas, destroys disks and accepts the losses. */
 abstract class LostDiskFixture extends TwoShardFixture {
+  final LossOperator operator = new LossOperator(cluster);
+
   LostDiskFixture() {}
 
   LostDiskFixture(int clusterVersion) {
@@ -77,12 +80,6 @@ abstract class LostDiskFixture extends TwoShardFixture {
   }
 
   void requestAcceptance(int shardId) {
-    List.of(0, 1, 2, 3).forEach(cluster.getRaftInvariants()::forgetCommits);
-    ClusterRequest request = new ClusterRequest.AcceptLoss(List.of(0, 1, shardId));
-    for (SimServer server : cluster.getServers()) {
-      if (server.isRunning()) {
-        cluster.awaitReply(server.openConnection(0).sendRequest(request));
-      }
-    }
+    operator.acceptLosses(List.of(0, 1, shardId)::contains);
   }
 }

@@ -83,7 +83,7 @@ final class RetainedCopyTest extends LostDiskFixture {
         Stream.of(leader, coordinator).map(source -> moveReplica(grandchildId, source)).toList());
 
     assertThat(survivor.getShard(CHILD_ID).readAppliedValue(secondKey)).asString().isEqualTo("2");
-    assertThat(survivor.findStatus(grandchildId).possibleLoss()).contains("only copy");
+    assertThat(operator.findLoss(grandchildId).cause()).contains("only copy");
   }
 
   @Test

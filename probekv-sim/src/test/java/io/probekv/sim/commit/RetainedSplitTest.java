@@ -41,7 +41,7 @@ final class RetainedSplitTest extends LostDiskFixture {
     destroyDisks(victims);
     acceptLoss(0);
 
-    String loss = victims.get(0).findStatus(CHILD_ID).possibleLoss();
+    String loss = operator.findLoss(CHILD_ID).formatDescription();
     assertThat(loss).contains("only copy");
     assertThat(Instant.parse(loss.replaceAll(".* after (.*) is missing", "$1")))
         .isBefore(beforeChildCommit);

@@ -2,10 +2,10 @@ package io.probekv.sim.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.loss.Loss;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.cluster.PossibleLosses;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.sim.cluster.SimServer;
@@ -52,12 +52,12 @@ final class StaleSurvivorTest extends LostDiskFixture {
 
   @ParameterizedTest
   @ValueSource(strings = {"none", "kill", "power loss"})
-  void lossThatHasGrownSinceItsListingIsRefused(String restartCause) {
+  void lossThatHasGrownSinceItsListingHasAnotherId(String restartCause) {
     SimServer firstSuccessor = moveReplica(2, survivor);
     coordinator.kill();
     destroyDisks(List.of(leader, firstSuccessor, moveReplica(2, coordinator)));
-    String listedLoss = leader.findStatus(2).possibleLoss();
-    assertThat(PossibleLosses.hasGrown(listedLoss)).isFalse();
+    Loss listedLoss = operator.findLoss(2);
+    assertThat(listedLoss.sourceId()).isEqualTo(coordinator.getId());
     if (!restartCause.equals("none")) {
       cluster
           .getServers()
@@ -66,12 +66,7 @@ final class StaleSurvivorTest extends LostDiskFixture {
 
     destroyDisks(List.of(coordinator));
 
-    assertThat(leader.findStatus(2).possibleLoss()).matches(PossibleLosses::hasGrown);
-    var request =
-        new ClusterRequest.AcceptLoss(
-            List.of(2), List.of(PossibleLosses.computeLossId(2, listedLoss)));
-    assertThat(sendRequest(leader, request))
-        .isEqualTo(new ClusterReply.Resumed(List.of(), List.of(2)));
+    assertThat(operator.findLoss(2).computeId()).isNotEqualTo(listedLoss.computeId());
     checkShardResumes();
   }
 

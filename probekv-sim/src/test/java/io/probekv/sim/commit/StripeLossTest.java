@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.disk.SimDisk;
 import java.util.List;
@@ -95,14 +96,23 @@ final class StripeLossTest extends StripeLossFixture {
     assertThat(readBothKeys().get(1)).isEqualTo("10");
   }
 
-  @Test
-  void secondLossFromADiskThatMissedTheFirstStartsANewEpoch() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondLossFromADiskThatMissedTheFirstStartsANewEpoch(boolean areMapsOld) {
     commitFiveStripeCredits();
     SimServer survivor = stopStripeFollower();
     SimDisk.Image image = survivor.getDisk().copyImage();
+    ClusterMap oldMap = survivor.getMap();
     loseStripeShardExcept(survivor);
     commitCredits(3);
     moveCredits("put");
+    if (areMapsOld) {
+      for (int serverId : oldMap.findShard(firstKey.getSlot()).replicas()) {
+        cluster.getServer(serverId).cutPower();
+        cluster.getServer(serverId).getDisk().wipe();
+        cluster.getServer(serverId).setStartMap(oldMap);
+      }
+    }
     survivor.cutPower();
     survivor.getDisk().restoreImage(image);
 

@@ -58,7 +58,7 @@ final class SurvivingChildTest extends LostDiskFixture {
   }
 
   @Test
-  void parentDeletesItsCopyWhileTheChildHasNoLeader() {
+  void parentRetainsItsCopyWhileTheChildHasNoLeader() {
     moveChildReplica(coordinator);
     Runnable resume =
         holdMessages(
@@ -67,7 +67,8 @@ final class SurvivingChildTest extends LostDiskFixture {
     destroyDisks(victims);
     acceptLoss(PARENT_ID);
     assertThat(cluster.getLeaderId(CHILD_ID)).isZero();
-    assertThat(listStoredChildKeys()).isEmpty();
+    assertThat(survivor.getShard(PARENT_ID).getEndSlot()).isEqualTo(childKey.getSlot());
+    assertThat(listStoredChildKeys()).hasSize(1);
 
     resume.run();
     checkBothShardsRecover("2");
@@ -118,7 +119,7 @@ final class SurvivingChildTest extends LostDiskFixture {
             message ->
                 message instanceof RaftMessage.SnapshotChunk chunk && chunk.groupId() == PARENT_ID);
     acceptLoss(PARENT_ID);
-    assertThat(cluster.getLeaderId(PARENT_ID)).isEqualTo(survivor.getId());
+    assertThat(survivor.findStatus(PARENT_ID).membership().voters()).hasSize(3);
     assertThat(cluster.awaitReply(beginTransaction(survivor).commit(createAdd(parentKey, 1))))
         .as("a commit while the parent has one copy")
         .isNotEqualTo(OK);

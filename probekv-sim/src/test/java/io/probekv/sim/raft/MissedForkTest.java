@@ -2,7 +2,6 @@ package io.probekv.sim.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.sim.disk.SimDisk;
@@ -62,7 +61,7 @@ class MissedForkTest {
     lagging.startProcess();
     cluster.runForMs(5000);
     cluster.stopMessageInvariants.run();
-    assertThat(first.acceptLoss().groupIds()).containsExactly(1);
+    cluster.acceptLoss(1, lagging);
     cluster.runForMs(5000);
 
     cluster.awaitLeader(0).proposeSplit(CHILD_SLOT, CHILD_ID);
@@ -82,12 +81,17 @@ class MissedForkTest {
     second.restartWithEmptyDisk();
     cluster.getServer(4).restartWithEmptyDisk();
     cluster.runForMs(5000);
-    second
-        .getHost(CHILD_ID)
-        .acceptLoss(new ClusterRequest.AcceptLoss(List.of(CHILD_ID)), reply -> {});
+    cluster.acceptLoss(CHILD_ID, first);
     cluster.runForMs(5000);
     // The first server then forks before any message arrives, so no incarnation reveals its loss.
-    cluster.waitUntil("a transfer", () -> second.getHost(CHILD_ID).transferLeadership(CHILD_ID, 1));
+    cluster.waitUntil(
+        "a transfer",
+        () ->
+            first.leadsSlot(CHILD_SLOT)
+                || cluster
+                    .awaitLeader(CHILD_SLOT)
+                    .getHost(CHILD_ID)
+                    .transferLeadership(CHILD_ID, 1));
     cluster.runForMs(1000);
     splitGroup(CHILD_SLOT + 1, grandchildId);
     moveReplica(CHILD_SLOT + 1, grandchildId, 4, 5);
@@ -95,7 +99,7 @@ class MissedForkTest {
     cluster.runForMs(100);
     lagging.startProcess();
     cluster.runForMs(5000);
-    assertThat(first.acceptLoss().groupIds()).contains(1);
+    cluster.acceptLoss(1, lagging);
     cluster.runForMs(5000);
 
     cluster.awaitLeader(0).proposeSplit(CHILD_SLOT, CHILD_ID);
@@ -212,7 +216,7 @@ class MissedForkTest {
     lagging.startProcess();
     cluster.runForMs(5000);
     cluster.stopMessageInvariants.run();
-    assertThat(first.acceptLoss().groupIds()).containsExactly(1);
+    cluster.acceptLoss(1, lagging);
     cluster.runForMs(5000);
     assertThat(List.of(first, second))
         .allMatch(server -> server.findStatus(CHILD_ID).possibleLoss() != null);
@@ -225,7 +229,7 @@ class MissedForkTest {
     first.restartWithEmptyDisk();
     second.restartWithEmptyDisk();
     cluster.runForMs(3000);
-    assertThat(first.acceptLoss().groupIds()).containsExactly(1);
+    cluster.acceptLoss(1, lagging);
     cluster.awaitConvergence();
     cluster.network.addFilter(sent -> sent.to() != 3 || sent.message().getRoutingKey() != CHILD_ID);
     splitGroup(CHILD_SLOT, CHILD_ID);

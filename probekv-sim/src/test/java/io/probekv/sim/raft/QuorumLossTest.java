@@ -2,9 +2,7 @@ package io.probekv.sim.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.core.replication.LossEpochs;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
-import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.disk.SimDisk;
 import java.util.List;
@@ -106,137 +104,6 @@ class QuorumLossTest {
     assertThat(cluster.findLeader(0)).isIn(first, second, survivor);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void votersOfTheLostLogAreRemovedWhenTheyReturn(boolean areRemovalsDelayed) {
-    List<RaftServer> absent = acceptLossWithoutTheNewVoters();
-    RaftServer leader = cluster.awaitLeader(0);
-    long term = leader.findStatus().term();
-
-    Runnable allowRemovals =
-        cluster.network.addFilter(
-            sent ->
-                !(areRemovalsDelayed
-                    && sent.to() > 3
-                    && sent.message() instanceof RaftMessage.Removed));
-    absent.forEach(RaftServer::startProcess);
-    cluster.runForMs(5000);
-    assertThat(absent)
-        .noneMatch(server -> server.findStatus() != null && server.findStatus().term() >= term);
-    assertThat(absent.stream().anyMatch(server -> server.hasRole(Role.LEADER)))
-        .as("expected failure: the lost log has a leader until its removal arrives")
-        .isEqualTo(areRemovalsDelayed);
-    allowRemovals.run();
-    cluster.runForMs(2000);
-
-    assertThat(absent).allMatch(server -> server.findStatus() == null);
-    assertThat(cluster.findLeader(0)).isSameAs(leader);
-    cluster.commitValue();
-    cluster.awaitConvergence();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void rebootedVotersOfTheLostLogDoNotGetTheNewTerm(boolean isSurvivorRemoved) {
-    List<RaftServer> absent = acceptLossWithoutTheNewVoters();
-    if (isSurvivorRemoved) {
-      cluster.getServer(6).startProcess();
-      cluster.changeMembership(host -> host.addLearner(1, 6));
-      cluster.changeMembership(host -> host.promoteLearner(1, 6, 3));
-      if (survivor.leadsSlot(0)) {
-        cluster.transferLeadership(6);
-      }
-      cluster.removeMember(3);
-      cluster.waitUntil("the tombstone", () -> survivor.findStatus() == null);
-    }
-    Runnable allowRemovals =
-        cluster.network.addFilter(sent -> !(sent.message() instanceof RaftMessage.Removed));
-    absent.forEach(RaftServer::losePower);
-    absent.forEach(RaftServer::startProcess);
-    cluster.runForMs(5000);
-
-    assertThat(absent).noneMatch(server -> LossEpochs.isAfterLoss(server.findStatus().term()));
-    allowRemovals.run();
-    cluster.runForMs(5000);
-    assertThat(absent).noneMatch(server -> server.hasRole(Role.LEADER));
-    cluster.commitValue();
-    cluster.awaitConvergence();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void emptyMemberGivesNoVoterOfTheLostLogTheNewTerm(int rebootCount) {
-    List<RaftServer> absent = acceptLossWithoutTheNewVoters();
-    cluster.overflowLog(0);
-    Runnable allowAll =
-        cluster.network.addFilter(
-            sent ->
-                !(sent.message() instanceof RaftMessage.Removed
-                    || (sent.to() == 3 && sent.message() instanceof RaftMessage.StreamMessage)));
-    survivor.restartWithEmptyDisk();
-    survivor.getHost().createReplica(1, List.of(1, 2));
-    cluster.waitUntil(
-        "the new term",
-        () ->
-            survivor.findStatus() != null && LossEpochs.isAfterLoss(survivor.findStatus().term()));
-    absent.subList(0, rebootCount).forEach(RaftServer::losePower);
-    absent.forEach(RaftServer::startProcess);
-    cluster.runForMs(5000);
-
-    assertThat(absent).noneMatch(server -> LossEpochs.isAfterLoss(server.findStatus().term()));
-    allowAll.run();
-    cluster.commitValue();
-    cluster.awaitConvergence();
-  }
-
-  @Test
-  void voterOfTheLostLogThatIsAddedAgainIsNotElectedByItsLostMembership() {
-    List<RaftServer> absent = acceptLossWithoutTheNewVoters();
-    RaftServer learner = absent.get(0);
-    cluster.changeMembership(host -> host.addLearner(1, 4));
-    cluster.network.blockLink(4, 1);
-    cluster.network.blockLink(4, 2);
-    cluster.network.blockLink(4, 3);
-    learner.startProcess();
-    cluster.waitUntil(
-        "the new term",
-        () -> learner.findStatus() != null && LossEpochs.isAfterLoss(learner.findStatus().term()));
-    cluster.network.partitionServers(List.of(1, 2, 3), List.of(4, 5));
-    absent.get(1).startProcess();
-    cluster.runForMs(5000);
-
-    assertThat(absent).noneMatch(server -> server.hasRole(Role.LEADER));
-    cluster.network.healPartitions();
-    cluster.commitValue();
-    cluster.awaitConvergence();
-  }
-
-  /** Returns the stopped servers 4 and 5, which have replaced 1 and 2 in the lost log. */
-  private List<RaftServer> acceptLossWithoutTheNewVoters() {
-    survivor.killProcess();
-    // The lost log gets the higher indexes, without a value that would be applied again.
-    for (int i = 0; i < 20; i++) {
-      cluster.waitUntil("a learner", () -> first.getHost().addLearner(1, 6));
-      cluster.waitUntil("its removal", () -> first.getHost().removeMember(1, 6));
-    }
-    cluster.waitUntil("the learner", () -> first.getHost().addLearner(1, 4));
-    cluster.waitUntil("the promotion", () -> first.getHost().promoteLearner(1, 4, 2));
-    cluster.waitUntil("the removal", () -> first.getHost().removeMember(1, 2));
-    cluster.waitUntil("the learner", () -> first.getHost().addLearner(1, 5));
-    cluster.waitUntil("the promotion", () -> first.getHost().promoteLearner(1, 5, 1));
-    cluster.transferLeadership(4);
-    cluster.waitUntil("the removal", () -> cluster.getServer(4).getHost().removeMember(1, 1));
-    cluster.runForMs(1000);
-    List<RaftServer> absent = List.of(cluster.getServer(4), cluster.getServer(5));
-    cluster.servers.forEach(RaftServer::killProcess);
-    cluster.runForMs(1000);
-    first.restartWithEmptyDisk();
-    second.restartWithEmptyDisk();
-    survivor.startProcess();
-    checkGroupStopsUntilLossIsAccepted(1);
-    return absent;
-  }
-
   @Test
   void lostDiskThatReturnsAfterTheAcceptanceChangesNothing() {
     commitWithoutSurvivor();
@@ -258,7 +125,7 @@ class QuorumLossTest {
     first.killProcess();
     second.restartWithEmptyDisk();
     checkTrustDiskIsRefused();
-    assertThat(second.acceptLoss().refusedGroupIds()).containsExactly(1);
+    assertThat(second.findStatus().possibleLoss()).isNull();
   }
 
   @Test
@@ -306,7 +173,7 @@ class QuorumLossTest {
 
     cluster.stopMessageInvariants.run();
     cluster.model.truncateSlot(0, survivingValueCount);
-    assertThat(first.acceptLoss().groupIds()).containsExactly(1);
+    cluster.acceptLoss(1, survivor);
     cluster.commitValue();
     cluster.awaitConvergence();
     assertThat(List.of(first, second, survivor))

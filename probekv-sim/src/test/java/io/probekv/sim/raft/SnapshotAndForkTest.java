@@ -68,7 +68,7 @@ class SnapshotAndForkTest {
     assertThat(lagging.getOwner(0)).isNotSameAs(replaced);
 
     CompletableFuture<Integer> staleRead = new CompletableFuture<>();
-    replaced.log.confirmLeadership(() -> staleRead.complete(replaced.getLength(0)));
+    replaced.getLog().confirmLeadership(() -> staleRead.complete(replaced.getLength(0)));
 
     // Confirmations complete in the order of their requests.
     cluster.waitUntil("a later read", lagging.readLength(0)::isDone);

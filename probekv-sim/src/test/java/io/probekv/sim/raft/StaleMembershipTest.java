@@ -120,7 +120,7 @@ class StaleMembershipTest {
     checkGroupIsStopped(List.of(1, 2));
     cluster.stopMessageInvariants.run();
     cluster.model.truncateSlot(0, 3);
-    assertThat(cluster.getServer(1).acceptLoss().groupIds()).containsExactly(1);
+    cluster.acceptLoss(1, cluster.getServer(3));
 
     cluster.addVoter(4);
     cluster.transferLeadership(4);

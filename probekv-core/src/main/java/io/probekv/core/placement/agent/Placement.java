@@ -112,16 +112,17 @@ public final class Placement implements ReplicaListener {
    */
   public void start(ReplicaHost replicaHost, LocalShards shards, Runnable onRemoving) {
     replicas = replicaHost;
-    agent = new ReplicaAgent(loop, replicaHost, shards, router, activeVersion);
+    agent = new ReplicaAgent(loop, replicaHost, shards, router);
+    loop.setEpochId(router.getClusterMap().getEpochId());
     loop.schedule(loop.getRandom().nextLong(1, TICK_MS), () -> tick(onRemoving));
   }
 
   public void handleMessage(int from, PlacementMessage message) {
-    if (message instanceof PlacementMessage.ChildQuery query && agent != null) {
-      agent.getLostSplits().handleQuery(from, query);
-    } else if (message instanceof PlacementMessage.ChildReport report && agent != null) {
-      agent.getLostSplits().handleReport(from, report);
-    } else if (!(message instanceof PlacementMessage.Directive directive)) {
+    if (message instanceof PlacementMessage.ChildQuery
+        || message instanceof PlacementMessage.ChildReport) {
+      return;
+    }
+    if (!(message instanceof PlacementMessage.Directive directive)) {
       getServer().handleMessage(from, message);
     } else if (agent != null) {
       agent.handleDirective(directive);
@@ -134,6 +135,11 @@ public final class Placement implements ReplicaListener {
     if (serverId > servers.get(servers.size() - 1).id()) {
       router.fetchMap(serverId);
     }
+  }
+
+  /** Merges {@code map} into the server's, on loop 0. A new epoch is saved when this returns. */
+  public void mergeMap(ClusterMap map) {
+    getServer().handleMessage(loop.getServerId(), new PlacementMessage.FullMap(map));
   }
 
   /** Has the placement leader execute {@code request}. {@code onReply} runs on this loop. */
@@ -181,16 +187,8 @@ public final class Placement implements ReplicaListener {
   }
 
   @Override
-  public long findMaxDescendantTerm(int groupId) {
-    ShardInfo group = router.findGroup(groupId);
-    if (group == null || groupId == ClusterMap.PLACEMENT_GROUP_ID) {
-      return 0;
-    }
-    return router.getClusterMap().shards().stream()
-        .filter(shard -> shard.id() > groupId && shard.firstSlot() > group.firstSlot())
-        .mapToLong(ShardInfo::term)
-        .max()
-        .orElse(0);
+  public long findResumptionTerm(int groupId, int firstSlot) {
+    return router.getClusterMap().findResumptionTerm(groupId, firstSlot);
   }
 
   @Override
@@ -263,7 +261,6 @@ public final class Placement implements ReplicaListener {
         }
       }
       agent.advanceReconfiguration(status);
-      agent.getLostSplits().repeatLostSplit(status);
       agent.checkIfOrphaned(status);
     }
     int loopIndex = loop.getLoopIndex();
@@ -287,10 +284,22 @@ public final class Placement implements ReplicaListener {
     // A new server must be in the saved map before the placement group makes it a learner.
     mapListener.accept(map);
     IndexedMap indexedMap = new IndexedMap(map);
+    boolean isNewEpoch = map.getEpochId() != router.getClusterMap().getEpochId();
     router.installMap(indexedMap);
     for (int i = 1; i < loop.getLoopCount(); i++) {
       Placement sibling = placementsByLoop.apply(i);
       loop.runOnLoop(i, () -> sibling.router.installMap(indexedMap));
+    }
+    for (int i = 0; isNewEpoch && i < loop.getLoopCount(); i++) {
+      loop.runOnLoop(i, placementsByLoop.apply(i)::enterEpoch);
+    }
+  }
+
+  /** No message of the new epoch is sent or received before the lost logs have stopped. */
+  private void enterEpoch() {
+    if (replicas != null) {
+      replicas.quarantineLostLogs();
+      loop.setEpochId(router.getClusterMap().getEpochId());
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.probekv.core.placement.agent;
 
-import io.probekv.core.placement.ActiveVersion;
 import io.probekv.core.placement.group.PlacementGroup;
 import io.probekv.core.placement.map.MapRouter;
 import io.probekv.core.placement.report.RateMeter;
@@ -49,7 +48,6 @@ final class ReplicaAgent {
   private final ReplicaHost replicas;
   private final LocalShards shards;
   private final MapRouter router;
-  private final LostSplitResolver lostSplits;
   private final Map<Integer, Target> targets = new TreeMap<>();
   private final Map<Integer, RateMeter> rateMeters = new HashMap<>();
   private final Map<Integer, Long> orphanedSinceMs = new HashMap<>();
@@ -57,17 +55,11 @@ final class ReplicaAgent {
   private final Interval missingCheckInterval = new Interval(MISSING_CHECK_INTERVAL_MS);
   private Set<Integer> missingGroupIds = Set.of();
 
-  ReplicaAgent(
-      Loop loop,
-      ReplicaHost replicas,
-      LocalShards shards,
-      MapRouter router,
-      ActiveVersion activeVersion) {
+  ReplicaAgent(Loop loop, ReplicaHost replicas, LocalShards shards, MapRouter router) {
     this.loop = loop;
     this.replicas = replicas;
     this.shards = shards;
     this.router = router;
-    lostSplits = new LostSplitResolver(loop, replicas, shards, router, activeVersion);
   }
 
   /** Returns what a replica knows of its group, or null if it has no state yet. */
@@ -89,7 +81,7 @@ final class ReplicaAgent {
         isLeaderKnown ? status.leaderId() : members.voters().get(0),
         members.learners(),
         getConfigVersion(status),
-        isLeaderKnown ? status.term() : 0);
+        isLeaderKnown ? status.term() : status.term() - status.term() % LossEpochs.TERM_COUNT);
   }
 
   /** Only a leader's membership is certain to be from the epoch of its term. */
@@ -186,9 +178,6 @@ final class ReplicaAgent {
       targets.remove(groupId);
       return;
     }
-    if (lostSplits.isMembershipNeeded(status)) {
-      return;
-    }
     Membership members = status.membership();
     int surplusLearnerId = findFirstNotIn(members.learners(), target.replicas());
     int missingVoterId = findFirstNotIn(target.replicas(), members.voters());
@@ -252,10 +241,6 @@ final class ReplicaAgent {
     return serverIds.stream().filter(id -> !excluded.contains(id)).findFirst().orElse(0);
   }
 
-  LostSplitResolver getLostSplits() {
-    return lostSplits;
-  }
-
   /**
    * Starts the recovery of each group that the map assigns to this loop, and that has no state
    * here. Usually a member's message does that first, but no member may have a replica left.
@@ -302,10 +287,7 @@ final class ReplicaAgent {
    */
   void checkIfOrphaned(ReplicaStatus status) {
     ShardInfo group = router.findGroup(status.groupId());
-    if (group == null
-        || group.hasMember(status.serverId())
-        || (status.leaderId() != 0
-            && LossEpochs.getEpoch(status.term()) >= LossEpochs.getEpoch(group.term()))) {
+    if (group == null || group.hasMember(status.serverId()) || status.leaderId() != 0) {
       orphanedSinceMs.remove(status.groupId());
     } else if (loop.getMonotonicMs()
             - orphanedSinceMs.computeIfAbsent(group.id(), id -> loop.getMonotonicMs())

@@ -85,7 +85,7 @@ final class ServerPlacement {
     } else if (message instanceof PlacementMessage.FetchShards request) {
       serverMap.handleFetchShards(from, request);
     } else if (message instanceof PlacementMessage.KnownShards reply) {
-      serverMap.handleKnownShards(from, reply);
+      serverMap.mergeGroups(reply.shards());
     } else if (message instanceof PlacementMessage.NotPlacementLeader redirect) {
       serverMap.mergeGroups(List.of(redirect.placementGroup()));
     } else if (message instanceof PlacementMessage.ForwardedReply reply) {

@@ -13,6 +13,7 @@ import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
+import io.probekv.protocol.cluster.ClusterEpoch;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.MapDelta;
 import io.probekv.protocol.cluster.ServerInfo;
@@ -173,8 +174,19 @@ public final class PlacementGroup implements StateMachine {
     onProposalApplied = () -> {};
     proposeDelta(
         getClusterVersion(),
-        new MapDelta(getEpochVersion(), newest.servers(), deletedServerIds, newest.listGroups()),
+        new MapDelta(
+            getEpochVersion(),
+            newest.servers(),
+            deletedServerIds,
+            newest.listGroups(),
+            listNewEpochs()),
         Math.max(state.nextShardId(), getMaxShardId(newest) + 1) + SKIPPED_SHARD_ID_COUNT);
+  }
+
+  /** Returns the epochs if the state lacks one, and may therefore list a lost child. */
+  private List<ClusterEpoch> listNewEpochs() {
+    List<ClusterEpoch> epochs = serverMap.getMap().epochs();
+    return epochs.size() > getMap().epochs().size() ? epochs : List.of();
   }
 
   private long getEpochVersion() {
@@ -239,7 +251,8 @@ public final class PlacementGroup implements StateMachine {
           "the placement group cannot propose at version " + getMap().version());
     }
     onProposalApplied = onApplied;
-    MapDelta delta = new MapDelta(getMap().version() + 1, servers, deletedServerIds, groups);
+    MapDelta delta =
+        new MapDelta(getMap().version() + 1, servers, deletedServerIds, groups, listNewEpochs());
     proposeDelta(clusterVersion, delta, state.nextShardId() + reservedShardIdCount);
   }
 

@@ -5,6 +5,7 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.MapDelta;
+import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.PlacementMessage;
 import java.util.ArrayList;
@@ -40,12 +41,15 @@ public final class ServerMap {
         || other.findServer(loop.getServerId()) != null
         || map.isRemoved(loop.getServerId())) {
       replaceMap(map.mergeWith(other));
-    } else if (other.hasServerOutside(map)) {
-      MapDelta delta =
-          new MapDelta(map.version() + 1, other.servers(), List.of(), other.listGroups());
+      return;
+    }
+    List<ServerInfo> servers = other.hasServerOutside(map) ? other.servers() : List.of();
+    MapDelta delta =
+        new MapDelta(map.version() + 1, servers, List.of(), other.listGroups(), other.epochs());
+    if (!servers.isEmpty()
+        || other.getEpochId() != map.getEpochId()
+        || other.listGroups().stream().anyMatch(map::isChangedBy)) {
       replaceMap(map.applyDeltas(List.of(delta)).withVersion(map.version()));
-    } else {
-      mergeGroups(other.listGroups());
     }
   }
 
@@ -67,18 +71,6 @@ public final class ServerMap {
     }
   }
 
-  /** Repeats {@link #sendMapToResumedShards} to a server that still lacks the child. */
-  public void handleKnownShards(int from, PlacementMessage.KnownShards reply) {
-    mergeGroups(reply.shards());
-    if (reply.shards().stream()
-        .anyMatch(
-            shard ->
-                LossEpochs.isAfterLoss(shard.term())
-                    && shard.endSlot() > map.findShard(shard.firstSlot()).endSlot())) {
-      loop.send(from, new PlacementMessage.FullMap(map));
-    }
-  }
-
   public void handleFetchShards(int from, PlacementMessage.FetchShards request) {
     List<ShardInfo> shards = new ArrayList<>();
     for (int slot = request.firstSlot(); slot < Math.min(request.endSlot(), Key.SLOT_COUNT); ) {
@@ -92,22 +84,8 @@ public final class ServerMap {
   @SuppressWarnings("ReferenceEquality") // An unchanged map is the same instance.
   private void replaceMap(ClusterMap newMap) {
     if (newMap != map) {
-      sendMapToResumedShards(newMap);
       map = newMap;
       onChanged.accept(newMap);
     }
-  }
-
-  /** Only this map may have a child whose split an accepted loss has removed from its parent. */
-  private void sendMapToResumedShards(ClusterMap newMap) {
-    newMap.shards().stream()
-        .filter(shard -> LossEpochs.isAfterLoss(shard.term()))
-        .filter(
-            shard ->
-                LossEpochs.getEpoch(shard.term())
-                    > LossEpochs.getEpoch(map.findShard(shard.firstSlot()).term()))
-        .flatMap(shard -> shard.replicas().stream())
-        .distinct()
-        .forEach(serverId -> loop.send(serverId, new PlacementMessage.FullMap(newMap)));
   }
 }

@@ -2,7 +2,6 @@ package io.probekv.core.placement.planner;
 
 import io.probekv.core.placement.PlacementSettings;
 import io.probekv.core.placement.map.IndexedMap;
-import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardInfo;
@@ -66,7 +65,7 @@ public final class ActionTable {
 
   boolean canStartMove(ShardInfo group) {
     return moves.size() < maxMoveCount
-        && (group.isFullyReplicated() || LossEpochs.isAfterLoss(group.term()))
+        && group.isFullyReplicated()
         && !hasAction(group.id())
         && reports.hasRunningMajority(group)
         && moves.values().stream().filter(move -> move.senderId() == group.leaderHint()).count()

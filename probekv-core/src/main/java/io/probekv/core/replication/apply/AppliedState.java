@@ -9,6 +9,7 @@ import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.core.replication.state.StoredState;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreBatch;
+import io.probekv.protocol.cluster.Inventory.Content;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.peer.LogPosition;
 import java.util.List;
@@ -78,15 +79,11 @@ public final class AppliedState {
     }
   }
 
-  /**
-   * Makes the replica need a snapshot, and keeps its keys until then.
-   *
-   * @param isAccepted whether an accepted loss has chosen them as the best copy
-   */
-  public void retainState(boolean isAccepted) {
+  /** Makes the replica need a snapshot, and keeps its keys until then. */
+  public void retainState() {
     listener.onStateClearing();
     closeStateMachine();
-    retainer.retainState(isAccepted);
+    retainer.retainState();
   }
 
   /**
@@ -108,7 +105,7 @@ public final class AppliedState {
     if (group == null || !KeyRanges.containsAll(redundantRanges, group.ranges())) {
       fetchMap(senderId);
     } else if (isComplete()) {
-      retainState(/* isAccepted= */ false);
+      retainState();
     }
     return false;
   }
@@ -122,17 +119,10 @@ public final class AppliedState {
     }
   }
 
-  /** Makes a retained copy of exactly the group's keys its state, after an accepted loss. */
-  public boolean tryRestoreCopy(LogPosition position, Membership membership) {
-    EmptyGroup group = findMissingGroup();
-    ReplicaRecord.RetainedCopy copy = storedState.getRecord().retainedCopy();
-    if (copy == null
-        || copy.timestamp() == 0
-        || group == null
-        || !KeyRanges.containsAll(storedState.getRanges(), group.ranges())
-        || !KeyRanges.containsAll(group.ranges(), storedState.getRanges())
-        || retainer.isRunning()
-        || isRestoring) {
+  /** Makes a retained copy the state, once it has passed on the slots from {@code endSlot} on. */
+  public boolean tryRestoreCopy(int endSlot, LogPosition position, Membership membership) {
+    if (getContent() != Content.RETAINED_COPY
+        || KeyRanges.getEndSlot(storedState.getRanges()) > endSlot) {
       return false;
     }
     isRestoring = true;
@@ -140,9 +130,14 @@ public final class AppliedState {
     return true;
   }
 
-  /** Returns null if this server may have a copy of the group, here or in another replica. */
-  public @Nullable EmptyGroup findMissingGroup() {
-    return isComplete() ? null : state.context().findUnclaimedGroup(state.groupId(), storedState);
+  public Content getContent() {
+    ReplicaRecord.RetainedCopy copy = storedState.getRecord().retainedCopy();
+    if (isComplete() || copy == null) {
+      return isComplete() ? Content.LOG : Content.NONE;
+    }
+    return copy.timestamp() == 0 || retainer.isRunning() || isRestoring
+        ? Content.RETAINING
+        : Content.RETAINED_COPY;
   }
 
   /**

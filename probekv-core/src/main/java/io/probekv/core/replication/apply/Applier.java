@@ -283,11 +283,6 @@ public final class Applier implements ReplicatedLog {
   }
 
   @Override
-  public boolean isAwaitingSecondVoter() {
-    return LossEpochs.isAwaitingSecondVoter(getTerm(), log.getMembership());
-  }
-
-  @Override
   public long propose(byte[] command) {
     if (proposer == null) {
       throw new IllegalStateException(

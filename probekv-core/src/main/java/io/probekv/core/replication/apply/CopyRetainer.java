@@ -48,10 +48,9 @@ final class CopyRetainer {
   }
 
   /** Starts with the last checkpoint of a state machine that has been closed. */
-  void retainState(boolean isAccepted) {
+  void retainState() {
     isRunning = true;
     storedState.retainCheckpoint(
-        isAccepted,
         () -> {
           isRunning = false;
           resumeIfNeeded();
@@ -144,8 +143,7 @@ final class CopyRetainer {
                     ReplicaRecord.createEmpty(part.groupId())
                         .withPartialState(
                             part.ranges(),
-                            new RetainedCopy(0, Math.max(1, part.timestamp()), splits),
-                            storedState.getRecord().isCopyAccepted()))
+                            new RetainedCopy(0, Math.max(1, part.timestamp()), splits)))
             .toList();
     StoreBatch changes = editor.takeCheckpoint();
     // Protects the parts until their replicas claim them.

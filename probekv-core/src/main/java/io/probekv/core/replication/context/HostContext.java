@@ -1,7 +1,6 @@
 package io.probekv.core.replication.context;
 
 import io.probekv.core.replication.CopyEditor;
-import io.probekv.core.replication.EmptyGroup;
 import io.probekv.core.replication.ReplicaListener;
 import io.probekv.core.replication.StateMachineFactory;
 import io.probekv.core.runtime.Loop;
@@ -12,7 +11,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the replicas of one loop share. */
@@ -30,7 +28,6 @@ public final class HostContext {
   public final FollowerRanking followerRanking = new FollowerRanking();
 
   private BooleanSupplier allowsDeferredFollowers = () -> true;
-  private LongSupplier lossDelaySupplier = () -> 0;
   private IntSupplier clusterVersionSupplier = ClusterVersions::getNewestSupported;
   private @Nullable IntFunction<CopyEditor> copyEditorFactory;
   private long nowMs;
@@ -91,25 +88,12 @@ public final class HostContext {
     loop.runAtTurnEnd(() -> event.accept(listener));
   }
 
-  /**
-   * Returns null if the map lacks {@code groupId}, or a replica other than {@code claimOwner} may
-   * have a copy of it, as does a parent that has not forked it.
-   */
-  public @Nullable EmptyGroup findUnclaimedGroup(int groupId, @Nullable Object claimOwner) {
-    EmptyGroup group = listener.createEmptyGroup(groupId);
-    return group != null && rangeClaims.canClaim(claimOwner, group.ranges()) ? group : null;
-  }
-
   public void restrictDeferredFollowers(BooleanSupplier isAllowed) {
     allowsDeferredFollowers = isAllowed;
   }
 
   public boolean canDeferFollowers() {
     return allowsDeferredFollowers.getAsBoolean();
-  }
-
-  public void setLossDelay(LongSupplier getLossDelayMs) {
-    lossDelaySupplier = getLossDelayMs;
   }
 
   public void setClusterVersion(IntSupplier getClusterVersion) {
@@ -126,10 +110,6 @@ public final class HostContext {
 
   public @Nullable IntFunction<CopyEditor> getCopyEditorFactory() {
     return copyEditorFactory;
-  }
-
-  public long getLossDelayMs() {
-    return lossDelaySupplier.getAsLong();
   }
 
   /** Makes the loop's other replicas leave elections to other servers for one jitter interval. */

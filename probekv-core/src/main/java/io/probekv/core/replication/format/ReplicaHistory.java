@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param forkPoint the origin of the group, as a member has reported it
  * @param learnerVoteTerm the last term in which this server may have voted for a candidate whose
  *     promotion it did not know to be committed, or 0
- * @param listedCopy the best copy that the current recovery has offered to {@code accept-loss}
+ * @param listedCopy reserved
  */
 public record ReplicaHistory(
     @Nullable Removed removal,
@@ -28,15 +28,8 @@ public record ReplicaHistory(
     @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) long learnerVoteTerm,
     @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
         @Nullable ListedCopy listedCopy) {
-  /**
-   * A log that ends at {@code position}, or if that is empty, a retained copy of {@code timestamp}.
-   */
-  public record ListedCopy(LogPosition position, long timestamp) {
-    public boolean isBefore(ListedCopy other) {
-      return position.isBefore(other.position)
-          || (position.equals(other.position) && timestamp < other.timestamp);
-    }
-  }
+  /** Reserved: what the {@code accept-loss} of release 1.1.0 had offered. */
+  public record ListedCopy(LogPosition position, long timestamp) {}
 
   static final ReplicaHistory EMPTY = new ReplicaHistory(null, List.of(), null, 0, null);
 
@@ -49,10 +42,6 @@ public record ReplicaHistory(
 
   public ReplicaHistory withLearnerVoteTerm(long term) {
     return new ReplicaHistory(removal, ownIncarnations, forkPoint, term, listedCopy);
-  }
-
-  public ReplicaHistory withListedCopy(@Nullable ListedCopy copy) {
-    return new ReplicaHistory(removal, ownIncarnations, forkPoint, learnerVoteTerm, copy);
   }
 
   ReplicaHistory withRemoval(@Nullable Removed newRemoval) {

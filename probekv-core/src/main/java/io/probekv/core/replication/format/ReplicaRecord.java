@@ -29,8 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param partialRanges null if the state is complete; otherwise the ranges that a snapshot has
  *     partly filled
  * @param retainedCopy set if {@code partialRanges} hold a consistent state that may be outdated
- * @param isCopyAccepted whether that copy has survived an accepted loss. It makes release 1.0.0
- *     refuse the record, because that release would report that no copy is left.
+ * @param isCopyAccepted reserved
  */
 public record ReplicaRecord(
     int version,
@@ -141,11 +140,10 @@ public record ReplicaRecord(
   }
 
   public ReplicaRecord withPartialState(List<KeyRange> ranges) {
-    return withPartialState(ranges, null, false);
+    return withPartialState(ranges, null);
   }
 
-  public ReplicaRecord withPartialState(
-      List<KeyRange> ranges, @Nullable RetainedCopy copy, boolean isAccepted) {
+  public ReplicaRecord withPartialState(List<KeyRange> ranges, @Nullable RetainedCopy copy) {
     return new ReplicaRecord(
         version,
         groupId,
@@ -156,7 +154,7 @@ public record ReplicaRecord(
         inheritedIncarnations,
         ranges,
         copy,
-        isAccepted);
+        false);
   }
 
   public ReplicaRecord withParent(ForkPoint point, List<Incarnation> parentIncarnations) {

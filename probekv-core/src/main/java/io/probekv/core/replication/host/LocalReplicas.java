@@ -7,7 +7,6 @@ import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.core.runtime.Loop;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,21 +15,31 @@ import org.jspecify.annotations.Nullable;
 public final class LocalReplicas {
   final RangeClaims rangeClaims = new RangeClaims();
   final DiskHistory diskHistory = new DiskHistory();
-  private final Map<Integer, ReplicaTable> tablesByLoop = new TreeMap<>();
+  private final Map<Integer, ReplicaHost> hostsByLoop = new TreeMap<>();
 
-  /** Registers a table whose stored replicas have all claimed their ranges. */
-  synchronized void registerTable(Loop loop, ReplicaTable table) {
-    tablesByLoop.put(loop.getLoopIndex(), table);
-    if (tablesByLoop.size() == loop.getLoopCount()) {
+  /** Registers a host whose stored replicas have all claimed their ranges. */
+  synchronized void registerHost(Loop loop, ReplicaHost host) {
+    hostsByLoop.put(loop.getLoopIndex(), host);
+    if (hostsByLoop.size() == loop.getLoopCount()) {
       rangeClaims.markLoaded();
       diskHistory.markLoaded();
-      tablesByLoop.forEach(
-          (loopIndex, started) -> loop.runOnLoop(loopIndex, started::startRecoveries));
+      hostsByLoop.forEach(
+          (loopIndex, started) -> loop.runOnLoop(loopIndex, started.table::startRecoveries));
     }
   }
 
-  private synchronized @Nullable ReplicaTable findTable(int loopIndex) {
-    return tablesByLoop.get(loopIndex);
+  private synchronized @Nullable ReplicaHost findHost(int loopIndex) {
+    return hostsByLoop.get(loopIndex);
+  }
+
+  /** Runs {@code task} on loop {@code loopIndex}, once its host has started. */
+  void runOnHost(Loop loop, int loopIndex, Consumer<ReplicaHost> task) {
+    ReplicaHost host = findHost(loopIndex);
+    if (host == null) {
+      loop.schedule(Timeouts.TICK_MS, () -> runOnHost(loop, loopIndex, task));
+    } else {
+      loop.runOnLoop(loopIndex, () -> task.accept(host));
+    }
   }
 
   /** Starts each child on its own loop in turn, then runs {@code onStarted} on the parent's. */
@@ -41,40 +50,32 @@ public final class LocalReplicas {
     }
     Loop loop = parent.context.loop;
     ReplicaRecord child = children.get(0);
-    int childLoopIndex = child.groupId() % loop.getLoopCount();
-    ReplicaTable childTable = findTable(childLoopIndex);
-    if (childTable == null) {
-      loop.schedule(Timeouts.TICK_MS, () -> startChildren(parent, children, onStarted));
-      return;
-    }
     boolean isFirstLeader = parent.isLeader();
     Runnable startOthers =
         () -> startChildren(parent, children.subList(1, children.size()), onStarted);
-    loop.runOnLoop(
-        childLoopIndex,
-        () -> childTable.startForkedReplica(parent.groupId, child, isFirstLeader, startOthers));
+    runOnHost(
+        loop,
+        child.groupId() % loop.getLoopCount(),
+        host -> host.table.startForkedReplica(parent.groupId, child, isFirstLeader, startOthers));
   }
 
-  /**
-   * Visits the loops in turn, from that of {@code table}, and runs {@code onDone} on the one after
-   * the last.
-   */
-  void visitReplicas(
-      ReplicaTable table, int remainingLoopCount, Consumer<Replica> visitor, Runnable onDone) {
-    if (remainingLoopCount == 0) {
-      onDone.run();
+  /** Visits each host on its loop in turn, and then runs {@code onDone} on {@code loop}. */
+  void visitHosts(Loop loop, Consumer<ReplicaHost> visitor, Runnable onDone) {
+    visitHostsFrom(loop, 0, visitor, last -> last.runOnLoop(loop.getLoopIndex(), onDone));
+  }
+
+  private void visitHostsFrom(
+      Loop loop, int loopIndex, Consumer<ReplicaHost> visitor, Consumer<Loop> onDone) {
+    if (loopIndex == loop.getLoopCount()) {
+      onDone.accept(loop);
       return;
     }
-    table.getReplicas().forEach(visitor);
-    Loop loop = table.context.loop;
-    int nextLoopIndex = (loop.getLoopIndex() + 1) % loop.getLoopCount();
-    loop.runOnLoop(
-        nextLoopIndex,
-        () ->
-            visitReplicas(
-                Objects.requireNonNull(findTable(nextLoopIndex)),
-                remainingLoopCount - 1,
-                visitor,
-                onDone));
+    runOnHost(
+        loop,
+        loopIndex,
+        host -> {
+          visitor.accept(host);
+          visitHostsFrom(host.table.context.loop, loopIndex + 1, visitor, onDone);
+        });
   }
 }

@@ -12,7 +12,6 @@ import io.probekv.core.replication.raft.Elector;
 import io.probekv.core.replication.raft.LeaderState;
 import io.probekv.core.replication.recovery.Recovery;
 import io.probekv.core.replication.recovery.RecoveryResponder;
-import io.probekv.core.replication.recovery.VoterReplacer;
 import io.probekv.core.replication.state.Fencing;
 import io.probekv.core.replication.state.HardStateStore;
 import io.probekv.core.replication.state.LeaderTracker;
@@ -47,6 +46,7 @@ import org.slf4j.LoggerFactory;
  * CANDIDATE, quorum of votes          -> LEADER ({@link LeaderState})
  * CANDIDATE, leader or higher term    -> FOLLOWER
  * LEADER, higher term or no quorum    -> FOLLOWER
+ * any, its log is accepted as lost    -> quarantined, until an empty replica replaces it
  * </pre>
  *
  * <p>A LEARNER is a follower that is not a voter, and never campaigns.
@@ -77,7 +77,6 @@ final class Replica
   private final LogReceiver receiver;
   private final Elector elector;
   private final RecoveryResponder responder;
-  private final VoterReplacer voterReplacer;
   private final ForkStarter forkStarter;
   private @Nullable Recovery recovery;
   private @Nullable LeaderState leader;
@@ -88,6 +87,7 @@ final class Replica
    */
   private long reportedMembershipVersion;
 
+  private boolean isQuarantined;
   private boolean isClosed;
 
   Replica(HostContext context, ReplicaRecord record, HardState hardState, ForkStarter forkStarter) {
@@ -107,7 +107,6 @@ final class Replica
     catchUpStreams = new CatchUpStreams(streamSource);
     receiver = new LogReceiver(state, appliedState, health, catchUpStreams, this::isCurrentStream);
     elector = new Elector(state, appliedState, health, this);
-    voterReplacer = new VoterReplacer(state, appliedState, this::observeTerm);
     responder = new RecoveryResponder(state, appliedState, this::commitIncarnation);
   }
 
@@ -115,8 +114,7 @@ final class Replica
   void start(LogStore.@Nullable RecoveredLog storedLog) {
     recoveryStatus.checkDisk(storedLog);
     log.loadEntries(storedLog);
-    recovery =
-        recoveryStatus.isRecovering() ? new Recovery(state, appliedState, receiver, this) : null;
+    recovery = recoveryStatus.isRecovering() ? new Recovery(state, appliedState, this) : null;
     observeTerm(log.getLastPosition().term());
     elector.stopCampaign();
     appliedState.openStateMachine();
@@ -174,24 +172,22 @@ final class Replica
         || (membership.isMember(context.serverId) && membership.index() > index);
   }
 
-  void retainCopy(LogPosition lastPosition) {
-    if (appliedState.isComplete()
-        && leaderTracker.getLeaderId() == 0
-        && log.getLastPosition().equals(lastPosition)) {
-      becomeFollower();
-      appliedState.retainState(/* isAccepted= */ true);
+  /**
+   * Stops all messages in both directions, and turns the state and the log into a retained copy.
+   */
+  void quarantineLog() {
+    isQuarantined = true;
+    recovery = null;
+    fencing.close();
+    becomeFollower();
+    receiver.close();
+    if (appliedState.isComplete()) {
+      appliedState.retainState();
     }
   }
 
-  void restoreCopy(RaftMessage.Restoration restoration) {
-    LogPosition position = restoration.position();
-    if (leaderTracker.getLeaderId() == 0
-        && position.term() > log.getLastPosition().term()
-        && position.term() >= LossEpochs.getFirstTerm(hardStateStore.getTerm())
-        && appliedState.tryRestoreCopy(position, restoration.membership())) {
-      LOGGER.warn("Server {} recreates group {} from its retained copy", context.serverId, groupId);
-      observeTerm(position.term());
-    }
+  boolean isQuarantined() {
+    return isQuarantined;
   }
 
   /** Returns whether the state may be deleted now, given {@code removal} from {@code senderId}. */
@@ -210,6 +206,10 @@ final class Replica
 
   void tick() {
     log.tick();
+    if (isQuarantined) {
+      appliedState.tick();
+      return;
+    }
     if (leader == null) {
       if (context.isHeartbeatTick()
           && context.isDelayedBySlowMessage(
@@ -233,10 +233,6 @@ final class Replica
   }
 
   void handleMessage(int from, RaftMessage message) {
-    if (isRequestOfLostMembership(from, message)) {
-      state.notifyIfRemoved(from);
-      return;
-    }
     if (message instanceof RaftMessage.ToMember request) {
       long term = LossEpochs.getSenderTerm(request);
       reportedMembershipVersion =
@@ -265,25 +261,6 @@ final class Replica
     }
   }
 
-  private boolean isRequestOfLostMembership(int from, RaftMessage message) {
-    long term = hardStateStore.getTerm();
-    if (message instanceof RaftMessage.VoteRequest request) {
-      term = request.term();
-    } else if (message instanceof RaftMessage.RecoveryRequest request
-        // An empty replica does not know who is a member.
-        && !log.getMembership().voters().isEmpty()) {
-      term = request.term();
-    } else if (message instanceof RaftMessage.StreamMessage request
-        && request.header().catchUpId() == 0) {
-      term = request.header().term();
-    }
-    return LossEpochs.isFromLostMembership(
-        from,
-        term,
-        hardStateStore.getTerm(),
-        elector.mayHaveLostLog() ? Membership.UNKNOWN : log.getMembership());
-  }
-
   private void handleControlMessage(int from, RaftMessage message) {
     state.notifyIfRemoved(from);
     if (message instanceof RaftMessage.VoteRequest request) {
@@ -295,14 +272,8 @@ final class Replica
       responder.handleRecoveryRequest(from, request);
     } else if (message instanceof RaftMessage.RecoveryReply reply && recovery != null) {
       recovery.handleReply(from, reply);
-    } else if (message instanceof RaftMessage.CopyReply reply && recovery != null) {
-      recovery.handleCopyReply(from, reply);
     } else if (message instanceof RaftMessage.CatchUpRequest request && leader == null) {
       catchUpStreams.handleCatchUpRequest(from, request);
-    } else if (message instanceof RaftMessage.ReplaceVoters request) {
-      voterReplacer.handleReplaceVoters(request);
-    } else if (message instanceof RaftMessage.RangeOccupied report) {
-      voterReplacer.handleRangeOccupied(from, report);
     } else if (message instanceof RaftMessage.TimeoutNow request
         && request.term() == hardStateStore.getTerm()
         // A delayed request may have timed out. Otherwise the leader repeats it.
@@ -349,7 +320,7 @@ final class Replica
    * source.
    */
   private boolean isCurrentStream(RaftMessage.Header header) {
-    if (isClosed) {
+    if (isClosed || isQuarantined) {
       return false;
     }
     return header.catchUpId() == 0
@@ -391,6 +362,9 @@ final class Replica
   }
 
   private void onEntriesDurable() {
+    if (isQuarantined) {
+      return;
+    }
     if (leader != null) {
       leader.advanceCommitIndex();
       return;
@@ -479,7 +453,7 @@ final class Replica
     LOGGER.warn("Server {} discards its state of group {}: {}", context.serverId, groupId, reason);
     context.metrics.discardedStates.increment();
     becomeFollower();
-    appliedState.retainState(/* isAccepted= */ false);
+    appliedState.retainState();
   }
 
   /** Stops all activity. The replica's claim on its key ranges remains. */
@@ -494,7 +468,8 @@ final class Replica
   }
 
   ReplicaStatus getStatus() {
-    return new StatusBuilder(state, appliedState, elector, receiver, leader, recovery)
+    return new StatusBuilder(
+            state, appliedState, elector, receiver, leader, recovery, isQuarantined)
         .buildStatus();
   }
 }

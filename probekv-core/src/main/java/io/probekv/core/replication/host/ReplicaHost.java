@@ -7,15 +7,16 @@ import io.probekv.core.replication.apply.Applier;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.context.Timeouts;
 import io.probekv.core.replication.raft.LeaderState;
-import io.probekv.core.replication.recovery.Recovery;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.storage.LogStore;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.protocol.client.ClusterReply;
-import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.cluster.Inventory;
 import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.cluster.Resumption;
 import io.probekv.protocol.peer.RaftMessage;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -24,9 +25,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,17 +33,17 @@ import org.jspecify.annotations.Nullable;
  * The entry point to the replicas of one loop. It drives their timers, and executes the commands of
  * placement and of operators.
  *
- * <p>Only {@link #bootstrapGroup}, a fork and an accepted {@code TotalLoss} give a replica an
- * initial state. Any other new replica is empty and recovers from its group. The membership and
- * transfer methods act only on a leader, are safe to repeat, and return false if the change is not
- * possible now.
+ * <p>Only {@link #bootstrapGroup}, a fork and {@link #resumeGroup} give a replica an initial state.
+ * Any other new replica is empty and recovers from its group. The membership and transfer methods
+ * act only on a leader, are safe to repeat, and return false if the change is not possible now.
  */
 public final class ReplicaHost {
   private static final int GAUGE_INTERVAL_MS = 1000;
 
   private final HostContext context;
   private final LocalReplicas localReplicas;
-  private final ReplicaTable table;
+  final ReplicaTable table;
+  private final LossResumer lossResumer;
 
   /** All hosts of a server must get the same {@code localReplicas}. */
   public ReplicaHost(
@@ -65,6 +64,7 @@ public final class ReplicaHost {
             factory,
             listener);
     table = new ReplicaTable(context, localReplicas::startChildren);
+    lossResumer = new LossResumer(table);
   }
 
   /**
@@ -72,11 +72,6 @@ public final class ReplicaHost {
    */
   public void restrictDeferredFollowers(BooleanSupplier isAllowed) {
     context.restrictDeferredFollowers(isAllowed);
-  }
-
-  /** Sets how long a group waits after it has accepted a loss, so that its leases expire. */
-  public void setLossDelay(LongSupplier getLossDelayMs) {
-    context.setLossDelay(getLossDelayMs);
   }
 
   /** Sets the source of the cluster version, which is otherwise the newest supported one. */
@@ -92,7 +87,7 @@ public final class ReplicaHost {
   /** Opens the replicas found on disk. */
   public void start() {
     table.openStoredReplicas();
-    localReplicas.registerTable(context.loop, table);
+    localReplicas.registerHost(context.loop, this);
     context.loop.schedule(Timeouts.TICK_MS, this::tick);
   }
 
@@ -103,8 +98,12 @@ public final class ReplicaHost {
       Replica replica = table.findReplica(groupId);
       if (replica != null) {
         replica.tick();
+        if (replica.isQuarantined()) {
+          table.finishQuarantine(replica);
+        }
       }
     }
+    lossResumer.tick();
     if (context.getNowMs() % GAUGE_INTERVAL_MS == 0) {
       context.metrics.publishGauges(getStatuses());
     }
@@ -187,35 +186,46 @@ public final class ReplicaHost {
    * whose disk is provably empty or old. They still catch up with the members that answer.
    */
   public void trustDisk(Consumer<? super ClusterReply.Resumed> onReply) {
-    resumeRecoveries(groupId -> true, Recovery::tryTrustDisk, onReply);
-  }
-
-  /** Lets the server's replicas in {@code request} resume although a quorum has lost its disks. */
-  public void acceptLoss(
-      ClusterRequest.AcceptLoss request, Consumer<? super ClusterReply.Resumed> onReply) {
-    resumeRecoveries(
-        Set.copyOf(request.groupIds())::contains,
-        recovery -> recovery.tryAcceptLoss(request.lossIds()),
-        onReply);
-  }
-
-  private void resumeRecoveries(
-      IntPredicate isSelected,
-      Predicate<Recovery> tryResume,
-      Consumer<? super ClusterReply.Resumed> onReply) {
     Set<Integer> resumedIds = new TreeSet<>();
     Set<Integer> refusedIds = new TreeSet<>();
-    localReplicas.visitReplicas(
-        table,
-        context.loop.getLoopCount(),
-        replica -> {
-          if (replica.getRecovery() != null && isSelected.test(replica.groupId)) {
-            (tryResume.test(replica.getRecovery()) ? resumedIds : refusedIds).add(replica.groupId);
+    localReplicas.visitHosts(
+        context.loop,
+        host -> {
+          for (Replica replica : host.table.getReplicas()) {
+            if (replica.getRecovery() != null) {
+              (replica.getRecovery().tryTrustDisk() ? resumedIds : refusedIds).add(replica.groupId);
+            }
           }
         },
         () ->
             onReply.accept(
                 new ClusterReply.Resumed(List.copyOf(resumedIds), List.copyOf(refusedIds))));
+  }
+
+  /** Describes the replicas of all loops, after the tasks that those have already received. */
+  public void collectInventory(Consumer<List<Inventory.Replica>> onCollected) {
+    List<Inventory.Replica> entries = new ArrayList<>();
+    localReplicas.visitHosts(
+        context.loop,
+        host -> {
+          host.table.getReplicas().stream()
+              .map(host.lossResumer::describeReplica)
+              .forEach(entries::add);
+        },
+        () -> onCollected.accept(entries));
+  }
+
+  /** Applies {@link ReplicaListener#findResumptionTerm} after it has changed. */
+  public void quarantineLostLogs() {
+    table.quarantineLostLogs();
+  }
+
+  /** Executes {@code resumption} on its group's loop. The source first waits {@code delayMs}. */
+  public void resumeGroup(Resumption resumption, long delayMs) {
+    localReplicas.runOnHost(
+        context.loop,
+        resumption.group().id() % context.loop.getLoopCount(),
+        host -> host.lossResumer.addResumption(resumption, delayMs));
   }
 
   /** Returns the server that the local replica believes to lead, or 0. */

@@ -1,6 +1,5 @@
 package io.probekv.core.replication.host;
 
-import io.probekv.core.replication.EmptyGroup;
 import io.probekv.core.replication.KeyRanges;
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.context.HostContext;
@@ -10,6 +9,7 @@ import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.LogStore;
 import io.probekv.core.storage.StoreBatch;
+import io.probekv.protocol.cluster.Inventory.Content;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.Incarnation;
@@ -113,6 +113,7 @@ final class ReplicaTable {
             context.logStore.resetEntries(groupId, 1);
           }
         });
+    quarantineLostLogs();
     context.logStore.acknowledgeLostWrites();
     isStarted = true;
   }
@@ -225,7 +226,7 @@ final class ReplicaTable {
     Replica child = openReplica(record, hardState, null);
     if (tombstones.containsKey(groupId)) {
       deleteReplica(child);
-    } else {
+    } else if (!tryQuarantine(child)) {
       child.startFirstElection(isFirstLeader);
       context.notifyListener(listener -> listener.onGroupForked(parentGroupId, groupId));
     }
@@ -279,7 +280,81 @@ final class ReplicaTable {
   private Replica openEmptyReplica(int groupId) {
     HardState hardState = createHardState(groupId);
     tombstones.remove(groupId);
-    return openReplica(ReplicaRecord.createEmpty(groupId), hardState, null);
+    Replica replica = openReplica(ReplicaRecord.createEmpty(groupId), hardState, null);
+    replica.observeTerm(findResumptionTerm(groupId, List.of()));
+    return replica;
+  }
+
+  boolean hasTombstone(int groupId) {
+    return tombstones.containsKey(groupId);
+  }
+
+  /**
+   * Removes all that the map's epochs declare lost from this loop's groups. It is safe to repeat.
+   */
+  void quarantineLostLogs() {
+    for (int groupId : tombstones.keySet().toIntArray()) {
+      HardState tombstone = tombstones.get(groupId);
+      if (getLossEpoch(tombstone) < LossEpochs.getEpoch(findResumptionTerm(groupId, List.of()))) {
+        storedHardStates.put(groupId, tombstones.remove(groupId));
+      }
+    }
+    List.copyOf(replicas.values()).forEach(this::tryQuarantine);
+  }
+
+  private long findResumptionTerm(int groupId, List<KeyRange> ranges) {
+    if (!ranges.isEmpty()) {
+      return context.listener.findResumptionTerm(groupId, KeyRanges.getFirstSlot(ranges));
+    }
+    ShardInfo group = context.listener.findKnownGroup(groupId);
+    return group == null ? 0 : context.listener.findResumptionTerm(groupId, group.firstSlot());
+  }
+
+  /**
+   * Returns whether {@code replica} is from before its slots resumed. Its copy then remains, in
+   * case the resumed one is lost too, unless the resumed group needs the same keys.
+   */
+  private boolean tryQuarantine(Replica replica) {
+    long term = findResumptionTerm(replica.groupId, replica.storedState.getRanges());
+    LogPosition applied = replica.storedState.getRecord().applied();
+    if (applied.index() > 0 ? applied.term() >= term : replica.hardStateStore.getTerm() >= term) {
+      return false;
+    }
+    if (replica.appliedState.getContent() == Content.NONE
+        || context.listener.findKnownGroup(replica.groupId) == null) {
+      storedHardStates.put(replica.groupId, createHardState(replica.groupId).withLostData());
+      deleteReplica(replica);
+    } else {
+      replica.quarantineLog();
+    }
+    return true;
+  }
+
+  /** Replaces a quarantined replica whose log is applied by one that has only the retained copy. */
+  void finishQuarantine(Replica replica) {
+    if (replica.appliedState.getContent() != Content.RETAINED_COPY) {
+      return;
+    }
+    int groupId = replica.groupId;
+    ReplicaRecord.RetainedCopy copy =
+        Objects.requireNonNull(replica.storedState.getRecord().retainedCopy());
+    ReplicaRecord record =
+        ReplicaRecord.createEmpty(groupId)
+            .withPartialState(
+                replica.storedState.getRanges(),
+                new ReplicaRecord.RetainedCopy(0, copy.timestamp(), copy.splits()));
+    HardState hardState = createHardState(groupId).withLostData();
+    replicas.remove(groupId);
+    busyGroups.add(groupId);
+    replica.close();
+    context.store.write(record::writeTo, () -> {});
+    context.store.flush(
+        () -> {
+          busyGroups.remove(groupId);
+          long term = findResumptionTerm(groupId, replica.storedState.getRanges());
+          openReplica(record, hardState.withVote(term, 0), null);
+          replica.storedState.releaseClaim();
+        });
   }
 
   /** Returns the hard state of a new replica, which succeeds any earlier one of its group. */
@@ -337,49 +412,16 @@ final class ReplicaTable {
 
   void handleMessage(int from, RaftMessage message) {
     Replica replica = replicas.get(message.groupId());
+    if (replica != null && replica.isQuarantined()) {
+      return;
+    }
     if (message instanceof RaftMessage.Removed removal) {
       handleRemoval(from, removal);
-    } else if (message instanceof RaftMessage.CopyQuery query && query.restoration() != null) {
-      if (replica != null) {
-        replica.restoreCopy(query.restoration());
-      }
-    } else if (message instanceof RaftMessage.CopyQuery query && query.positionToRetain() != null) {
-      if (replica != null) {
-        replica.retainCopy(query.positionToRetain());
-      }
-    } else if (message instanceof RaftMessage.CopyQuery query) {
-      context.loop.send(from, createCopyReply(query, replica));
-      if (replica != null) {
-        // A survivor must know the splits that it has missed before it leads.
-        context.notifyListener(listener -> listener.mergeMapOf(from));
-      }
     } else if (replica != null) {
       replica.handleMessage(from, message);
     } else if (isStarted && !busyGroups.contains(message.groupId())) {
       handleMessageWithoutReplica(from, message);
     }
-  }
-
-  private RaftMessage.CopyReply createCopyReply(
-      RaftMessage.CopyQuery query, @Nullable Replica replica) {
-    EmptyGroup group =
-        replica == null
-            ? context.findUnclaimedGroup(query.groupId(), null)
-            : replica.appliedState.findMissingGroup();
-    List<KeyRange> ranges = KeyRanges.decodeRanges(query.ranges());
-    long retainedTimestamp =
-        replica == null ? 0 : replica.storedState.getRecord().getRetainedTimestamp();
-    // Release 1.0.0 sends no ranges, and would recreate the group without the retained copy.
-    boolean isCopyIgnored = retainedTimestamp != 0 && ranges.isEmpty();
-    return new RaftMessage.CopyReply(
-        query.groupId(),
-        query.nonce(),
-        group == null || isCopyIgnored ? null : group.info(),
-        replica != null && replica.appliedState.isComplete(),
-        !context.rangeClaims.canClaim(replica == null ? null : replica.storedState, ranges),
-        retainedTimestamp,
-        replica != null && !KeyRanges.containsAll(ranges, replica.storedState.getRanges()),
-        true);
   }
 
   /** Returns whether {@code message} has a later membership than that of {@code tombstone}. */
@@ -388,11 +430,8 @@ final class ReplicaTable {
     long term = LossEpochs.getSenderTerm(message);
     // Indexes repeat after an accepted loss.
     long epoch = LossEpochs.getEpoch(term);
-    // A sender without a term has no log, but a MembershipCheck may come from a lost one.
-    boolean hasNoLog = term == 0 && !(message instanceof RaftMessage.MembershipCheck);
-    return (hasNoLog || epoch >= removal.lossEpoch())
-        && message.membershipIndex()
-            > (epoch > getLossEpoch(tombstone) ? 0 : removal.commitIndex());
+    return message.membershipIndex()
+        > (epoch > getLossEpoch(tombstone) ? 0 : removal.commitIndex());
   }
 
   private void handleMessageWithoutReplica(int from, RaftMessage message) {
@@ -402,9 +441,7 @@ final class ReplicaTable {
         && (removal == null || isAfterRemoval(request, hardState))) {
       openEmptyReplica(message.groupId()).handleMessage(from, message);
     } else if (removal != null) {
-      if (message instanceof RaftMessage.RecoveryRequest request
-          && !LossEpochs.isFromLostMembership(
-              from, request.term(), hardState.term(), removal.membership())) {
+      if (message instanceof RaftMessage.RecoveryRequest request) {
         context.loop.send(
             from,
             new RaftMessage.RecoveryReply(

@@ -18,7 +18,8 @@ record StatusBuilder(
     Elector elector,
     LogReceiver receiver,
     @Nullable LeaderState leader,
-    @Nullable Recovery recovery) {
+    @Nullable Recovery recovery,
+    boolean isQuarantined) {
 
   ReplicaStatus buildStatus() {
     return new ReplicaStatus(
@@ -38,7 +39,7 @@ record StatusBuilder(
   }
 
   private Role getRole() {
-    if (recovery != null) {
+    if (recovery != null || isQuarantined) {
       return Role.RECOVERING;
     }
     if (leader != null) {
@@ -53,6 +54,9 @@ record StatusBuilder(
   }
 
   private String describeWait() {
+    if (isQuarantined) {
+      return "recovering: its log is from before an accepted loss";
+    }
     if (recovery != null) {
       return recovery.describeWait();
     }

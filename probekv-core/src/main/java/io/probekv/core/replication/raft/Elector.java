@@ -1,6 +1,5 @@
 package io.probekv.core.replication.raft;
 
-import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.apply.AppliedState;
 import io.probekv.core.replication.apply.ReplicaHealth;
 import io.probekv.core.replication.context.HostContext;
@@ -80,9 +79,6 @@ public final class Elector {
   private boolean hasYielded;
   private boolean isTimeoutShortened;
 
-  /** The loss epoch of the last leader that this process has followed. */
-  private long leaderEpoch;
-
   public Elector(
       ReplicaState state,
       AppliedState appliedState,
@@ -110,20 +106,10 @@ public final class Elector {
 
   public void recordLeaderContact() {
     leaderTracker.recordContact();
-    leaderEpoch = LossEpochs.getEpoch(hardStateStore.getTerm());
     leaderlessTermCount = 0;
     hasYielded = false;
     phase = Phase.IDLE;
     restartTimer();
-  }
-
-  /**
-   * Returns whether a leader has continued a log after an accepted loss, and this replica has none
-   * of those entries. Its own log, and the membership in it, may then be the lost ones.
-   */
-  public boolean mayHaveLostLog() {
-    return leaderEpoch == LossEpochs.getEpoch(hardStateStore.getTerm())
-        && LossEpochs.getEpoch(log.getLastPosition().term()) < leaderEpoch;
   }
 
   public void postponeTimeout() {
@@ -208,7 +194,6 @@ public final class Elector {
   private boolean canCampaign() {
     return !recoveryStatus.isRecovering()
         && appliedState.isComplete()
-        && !mayHaveLostLog()
         && log.getMembership().isVoter(context.serverId);
   }
 

@@ -1,6 +1,5 @@
 package io.probekv.core.replication.raft;
 
-import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.apply.Applier;
 import io.probekv.core.replication.format.EntryTypes;
 import io.probekv.core.replication.state.LeaderTracker;
@@ -61,8 +60,7 @@ public final class MembershipChanger {
     return applier.isServing()
         && !leaderTracker.hasTransferTarget()
         && !isMembershipChanging()
-        && (log.getMembership().voters().size() >= ClusterMap.REPLICATION_FACTOR
-            || LossEpochs.isAfterLoss(state.hardStateStore().getTerm()));
+        && log.getMembership().voters().size() >= ClusterMap.REPLICATION_FACTOR;
   }
 
   public boolean addLearner(int serverId) {

@@ -1,9 +1,7 @@
 package io.probekv.core.replication.recovery;
 
 import io.probekv.core.replication.LossEpochs;
-import io.probekv.core.replication.apply.AppliedState;
 import io.probekv.core.replication.context.HostContext;
-import io.probekv.core.replication.context.Timeouts;
 import io.probekv.core.replication.state.Fencing;
 import io.probekv.core.replication.state.RaftLog;
 import io.probekv.core.replication.state.RecoveryStatus;
@@ -30,21 +28,13 @@ import java.util.stream.Stream;
  * lost.
  */
 final class RecoveryPoll {
-  /** A member that has not replied for this long may have stopped, and have another disk. */
-  private static final int MAX_REPLY_AGE_MS = 3 * Timeouts.RECOVERY_POLL_MS;
-
-  /** A log with a complete state. Without one, {@code position} is empty. */
-  record Copy(int serverId, LogPosition position, Membership membership) {}
-
   private final ReplicaState state;
-  private final AppliedState appliedState;
   private final HostContext context;
   private final int groupId;
   private final RaftLog log;
   private final RecoveryStatus recoveryStatus;
   private final Fencing fencing;
   private final Map<Integer, RecoveryReply> replies = new TreeMap<>();
-  private final Map<Integer, Long> replyTimesMs = new TreeMap<>();
 
   /** The servers that had recorded the claim when the current round started. */
   private final Set<Integer> claimHolderIds = new TreeSet<>();
@@ -54,11 +44,7 @@ final class RecoveryPoll {
 
   private boolean isClaimConfirmed;
 
-  /** Members of the surviving logs that have since left the group and the cluster. */
-  private final Set<Integer> deletedServerIds = new TreeSet<>();
-
-  RecoveryPoll(ReplicaState state, AppliedState appliedState) {
-    this.appliedState = appliedState;
+  RecoveryPoll(ReplicaState state) {
     this.state = state;
     context = state.context();
     groupId = state.groupId();
@@ -75,11 +61,6 @@ final class RecoveryPoll {
   void recordReply(int from, RecoveryReply reply) {
     replies.put(from, reply);
     outdatedReplyIds.remove(from);
-    recordContact(from);
-  }
-
-  void recordContact(int from) {
-    replyTimesMs.put(from, context.getNowMs());
   }
 
   void clearReplies() {
@@ -193,8 +174,7 @@ final class RecoveryPoll {
   Map<Integer, Long> getRequiredMembers() {
     Map<Integer, Long> members = new TreeMap<>();
     // The lost disks may have been the only ones to know of a newer member, which has their log.
-    boolean isQuorumLost = !listLostQuorum().isEmpty();
-    if (isQuorumLost) {
+    if (!listLostQuorum().isEmpty()) {
       context.listener.listKnownMembers(groupId).forEach(id -> members.put(id, 0L));
     }
     if (isSoleVoter()) {
@@ -207,25 +187,7 @@ final class RecoveryPoll {
           .getMembers()
           .forEach(serverId -> members.merge(serverId, membership.index(), Math::max));
     }
-    boolean isLossAccepted =
-        LossEpochs.getEpoch(state.hardStateStore().getTerm())
-            > LossEpochs.getEpoch(
-                getLogTerm(log.getLastPosition(), state.hardStateStore().getTerm()));
-    if (isQuorumLost || isLossAccepted) {
-      members.keySet().removeAll(deletedServerIds);
-    }
     return members;
-  }
-
-  /** Notes the members that can never answer. The map stops being newer once the group resumes. */
-  void recordDeletedServers() {
-    Membership mapMembership = findNewerMapMembership();
-    if (!mapMembership.voters().isEmpty()) {
-      listRequiredMemberships()
-          .forEach(membership -> deletedServerIds.addAll(membership.getMembers()));
-      deletedServerIds.removeAll(mapMembership.getMembers());
-      deletedServerIds.removeAll(context.listener.listKnownServers());
-    }
   }
 
   /**
@@ -241,9 +203,7 @@ final class RecoveryPoll {
    * releases gave a sole voter peers, and this disk may be an image from before they became voters.
    */
   boolean isSoleVoterWithPeers() {
-    return isSoleVoter()
-        && context.listener.listKnownServers().size() > 1
-        && !LossEpochs.isAwaitingSecondVoter(getBestPosition().term(), getCommittedMembership());
+    return isSoleVoter() && context.listener.listKnownServers().size() > 1;
   }
 
   /** Returns whether every server that may know of a later commit has answered. */
@@ -293,60 +253,8 @@ final class RecoveryPoll {
         .toList();
   }
 
-  /** Returns the members, also of the map, that have no recent reply to base a loss on. */
-  List<Integer> listUnconfirmedMembers() {
-    Set<Integer> memberIds = new TreeSet<>(getRequiredMembers().keySet());
-    memberIds.addAll(context.listener.listKnownMembers(groupId));
-    memberIds.remove(context.serverId);
-    memberIds.removeIf(
-        serverId ->
-            replies.containsKey(serverId)
-                && replyTimesMs.getOrDefault(serverId, Long.MIN_VALUE)
-                    >= context.getNowMs() - MAX_REPLY_AGE_MS);
-    return List.copyOf(memberIds);
-  }
-
-  /** Of equal logs, every server chooses the one with the lowest server id. */
-  Copy getBestCopy() {
-    Copy own =
-        appliedState.isComplete()
-            ? new Copy(context.serverId, log.getLastPosition(), log.getMembership())
-            : new Copy(context.serverId, LogPosition.EMPTY, Membership.UNKNOWN);
-    return replies.entrySet().stream()
-        .filter(entry -> entry.getValue().hasState())
-        .map(
-            entry ->
-                new Copy(
-                    entry.getKey(), entry.getValue().lastPosition(), entry.getValue().membership()))
-        .reduce(
-            own,
-            BinaryOperator.maxBy(
-                Comparator.comparing(Copy::position).thenComparingInt(copy -> -copy.serverId())));
-  }
-
-  /**
-   * Returns the newest voters if {@code copy} has missed so many changes that they and the holders
-   * of its log are no quorum of its membership. Otherwise the list is empty. Every holder counts,
-   * because a catch-up changes which of them is the best copy.
-   */
-  List<Integer> listReplacementVoters(Copy copy) {
-    Membership newest = getNewestMembership();
-    Set<Integer> serverIds = new TreeSet<>(newest.voters());
-    serverIds.add(copy.serverId());
-    replies.forEach(
-        (serverId, reply) -> {
-          if (reply.hasState() && reply.lastPosition().equals(copy.position())) {
-            serverIds.add(serverId);
-          }
-        });
-    if (appliedState.isComplete() && log.getLastPosition().equals(copy.position())) {
-      serverIds.add(context.serverId);
-    }
-    return copy.membership().index() > 0
-            && newest.index() > copy.membership().index()
-            && !copy.membership().containsQuorum(serverIds)
-        ? newest.voters()
-        : List.of();
+  boolean hasAnyState() {
+    return replies.values().stream().anyMatch(RecoveryReply::hasState);
   }
 
   LogPosition getBestPosition() {

@@ -56,17 +56,15 @@ public final class StoredState {
       ReplicaRecord.RetainedCopy copy,
       Runnable onWritten) {
     claimRanges(newRanges);
-    record = record.withPartialState(newRanges, copy, record.isCopyAccepted());
+    record = record.withPartialState(newRanges, copy);
     writeWithRecord(changes, record, onWritten);
   }
 
-  /** Makes the last checkpoint a retained copy. See {@link ReplicaRecord#isCopyAccepted}. */
-  public void retainCheckpoint(boolean isAccepted, Runnable onWritten) {
+  /** Makes the last checkpoint a retained copy. */
+  public void retainCheckpoint(Runnable onWritten) {
     record =
         record.withPartialState(
-            ranges,
-            new ReplicaRecord.RetainedCopy(record.applied().index(), 0, List.of()),
-            isAccepted);
+            ranges, new ReplicaRecord.RetainedCopy(record.applied().index(), 0, List.of()));
     claimRanges(ranges);
     writeWithRecord(writer -> {}, record, onWritten);
   }

@@ -156,8 +156,7 @@ public final class Splitter implements LeaderComponent {
       return false;
     }
     mappedEndSlot = context.readMappedEndSlot();
-    return context.replica.isAwaitingSecondVoter()
-        || hasUnknownParticipant(call)
+    return hasUnknownParticipant(call)
         || (mappedEndSlot < context.getEndSlot()
             && (usesSlotOfLostChild(call) || needsVoteOfLostChild(call)));
   }

@@ -1,6 +1,5 @@
 package io.probekv.core.shard.leader;
 
-import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
@@ -16,7 +15,6 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.List;
-import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,28 +64,6 @@ public final class LeaderContext {
   /** Returns the end of the slots that this leader serves, which a proposed split has lowered. */
   public int getEndSlot() {
     return endSlot;
-  }
-
-  /**
-   * After an accepted loss, logs the slots that this leader is about to serve, ahead of any command
-   * that uses them. It logs nothing if an earlier leader may have served more without that record.
-   *
-   * @param lastCommandTerm the term of the last applied command, or a later one
-   */
-  public void logServedSlots(long lastCommandTerm) {
-    long epoch = LossEpochs.getEpoch(replica.getTerm());
-    if (epoch == 0) {
-      return;
-    }
-    int mappedEndSlot = readMappedEndSlot();
-    OptionalInt logged = state.findServedEndSlot(epoch);
-    if (logged.isPresent()
-        ? mappedEndSlot > logged.getAsInt()
-        : mappedEndSlot >= endSlot || LossEpochs.getEpoch(lastCommandTerm) < epoch) {
-      log.appendCommand(
-          new ShardCommand.RaiseCeiling(0, new ShardCommand.ServedSlots(epoch, mappedEndSlot)),
-          CommandLog.NO_CALLBACK);
-    }
   }
 
   /** Returns the shard's end slot in this server's map. */

@@ -129,12 +129,8 @@ public sealed interface ShardCommand {
       @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           @Nullable ClockReading clockReading)
       implements ShardCommand {
-    public RaiseCeiling(long timestamp, @Nullable ServedSlots servedSlots) {
-      this(timestamp, servedSlots, null);
-    }
-
     public RaiseCeiling(long timestamp) {
-      this(timestamp, null);
+      this(timestamp, null, null);
     }
   }
 
@@ -233,9 +229,6 @@ public sealed interface ShardCommand {
   @Since(ClusterVersions.SECOND)
   record ConfirmStripes(List<StripedKey> stripes) implements ShardCommand {}
 
-  /**
-   * No leader in {@code lossEpoch} has had the slots from {@code endSlot} on in its map's entry. A
-   * {@link RaiseCeiling} carries it, so that release 1.0.0 can skip it.
-   */
+  /** Reserved: release 1.1.0 logged it after an accepted loss. */
   record ServedSlots(long lossEpoch, int endSlot) {}
 }

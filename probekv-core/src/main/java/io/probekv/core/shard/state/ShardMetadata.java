@@ -58,8 +58,7 @@ record ShardMetadata(
       ExpiryCutoff cutoff,
       long earliestExpiry,
       List<StripedKey> stripedKeys,
-      List<StripedKey> confirmedStripes,
-      List<ShardCommand.ServedSlots> servedSlots) {
+      List<StripedKey> confirmedStripes) {
     return new ShardMetadata(
         FORMAT_VERSION,
         firstSlot,
@@ -76,7 +75,7 @@ record ShardMetadata(
         List.of(),
         List.of(),
         confirmedStripes,
-        servedSlots,
+        List.of(),
         List.of());
   }
 

@@ -15,10 +15,8 @@ import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.feed.FeedStatus;
 import io.probekv.protocol.peer.ShardMessage;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +41,6 @@ public final class ShardState {
   private final WriteApplier applier;
   private final LoggedTransactions transactions;
   private final FeedLog feed;
-  private final List<ShardCommand.ServedSlots> servedSlots;
   private final int firstSlot;
   private int endSlot;
   private long ceiling;
@@ -67,7 +64,6 @@ public final class ShardState {
     firstSlot = metadata.firstSlot();
     endSlot = metadata.endSlot();
     ceiling = metadata.ceiling();
-    servedSlots = new ArrayList<>(metadata.servedSlots());
     shardClock = new ShardClock(readMonotonicMicros, metadata.shardTime());
     data =
         new ShardData(
@@ -102,7 +98,6 @@ public final class ShardState {
                 ExpiryCutoff.INITIAL,
                 ExpirySweeper.NEVER,
                 List.of(),
-                List.of(),
                 List.of())
             .writeTo(writer, shardId);
   }
@@ -129,16 +124,6 @@ public final class ShardState {
 
   public int getEndSlot() {
     return endSlot;
-  }
-
-  /**
-   * Returns the highest logged end of the served slots in any epoch from {@code minLossEpoch} on.
-   */
-  public OptionalInt findServedEndSlot(long minLossEpoch) {
-    return servedSlots.stream()
-        .filter(served -> served.lossEpoch() >= minLossEpoch)
-        .mapToInt(ShardCommand.ServedSlots::endSlot)
-        .max();
   }
 
   public long getCeiling() {
@@ -222,9 +207,6 @@ public final class ShardState {
       observeTimestamp(transactions.getMinStartTimestamp());
     } else if (command instanceof ShardCommand.RaiseCeiling raise) {
       ceiling = Math.max(ceiling, raise.timestamp());
-      if (raise.servedSlots() != null) {
-        servedSlots.add(raise.servedSlots());
-      }
       clockReading = Objects.requireNonNullElse(raise.clockReading(), clockReading);
     } else if (command instanceof ShardCommand.Expire expire) {
       observeLeaderClock(expire.cutoff().timestamp());
@@ -288,8 +270,7 @@ public final class ShardState {
             getCutoff(),
             applier.getEarliestExpiry(),
             data.getStripeIndex().listKeys(split.splitSlot(), endSlot),
-            data.getStripeIndex().listConfirmed(split.splitSlot(), endSlot),
-            List.copyOf(servedSlots));
+            data.getStripeIndex().listConfirmed(split.splitSlot(), endSlot));
     endSlot = split.splitSlot();
     data.getStripeIndex().removeKeysFrom(endSlot);
     StoreBatch childFeed = feed.forkState(split.childShardId());
@@ -334,7 +315,7 @@ public final class ShardState {
             transactions.listUnloggedOutcomes(),
             transactions.listFences(),
             data.getStripeIndex().listConfirmed(firstSlot, endSlot),
-            List.copyOf(servedSlots),
+            List.of(),
             transactions.listExemptStartTimestamps());
     applier.onCheckpointTaken();
     StoreBatch outcomes = transactions.takeCheckpoint();

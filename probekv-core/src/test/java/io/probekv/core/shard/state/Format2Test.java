@@ -31,8 +31,6 @@ class Format2Test {
   @Test
   void metadataKeepsEveryField() {
     assertThat(Format2.decodeMetadata(HexFormat.of().parseHex(METADATA)))
-        .isEqualTo(
-            ShardMetadata.createInitial(
-                1, 2, 9, 8, 110, CUTOFF, 50, List.of(), List.of(), List.of()));
+        .isEqualTo(ShardMetadata.createInitial(1, 2, 9, 8, 110, CUTOFF, 50, List.of(), List.of()));
   }
 }
