@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from typing import Any, TextIO
 
+from .harness.resp import encode_command
 from .history import Attempt, Step, encode_attempt
 
 CONNECT_TIMEOUT_S = 2
@@ -19,11 +20,6 @@ RECONNECT_DELAY_S = 0.05
 FINAL_READ_TIMEOUT_S = 120
 
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
-
-
-def encode_command(command: list[str]) -> bytes:
-    arguments = "".join(f"${len(argument.encode())}\r\n{argument}\r\n" for argument in command)
-    return f"*{len(command)}\r\n{arguments}".encode()
 
 
 async def read_reply(reader: asyncio.StreamReader) -> tuple[Any, str]:

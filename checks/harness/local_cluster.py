@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from checks.harness import java, pages
-from checks.harness.script import get_base_port, get_launcher, require_setup, wait_or_fail, wait_until
+from checks.harness.script import SetupError, get_base_port, get_launcher, require_setup, wait_or_fail, wait_until
 from checks.harness.wall_clock import create_clock_environment
 
 
@@ -189,6 +189,22 @@ class LocalCluster:
     def get_status(self) -> Any:
         arguments = ("status", "--connect", self.addresses, "--json")
         return parse_status(self.run_command(*arguments, check=False, environment=java.create_environment())[1])
+
+    def spread_leaders(self) -> list[dict[str, Any]]:
+        """Gives each of three servers an equal share of the shards' leaderships, and returns the shards' status."""
+        for _attempt in range(10):
+            shards: list[dict[str, Any]] = self.get_status()["shards"][1:]
+            led_shards = {
+                item["id"]: [shard["id"] for shard in shards if shard["leader_id"] == item["id"]]
+                for item in self.servers
+            }
+            receiver_id, *_, sender_id = sorted(led_shards, key=lambda server_id: len(led_shards[server_id]))
+            if len(led_shards[sender_id]) - len(led_shards[receiver_id]) > 1:
+                options = ("--shards", led_shards[sender_id][0], "--server", receiver_id)
+                self.run_command("transfer-leader", "--connect", self.addresses, *options)
+            elif all(shard["leader_id"] for shard in shards):
+                return shards
+        raise SetupError(f"the leaderships are uneven after 10 transfers: {led_shards}")
 
     def read_metric(self, name: str, timeout_seconds: float = 5) -> list[float | None]:
         """Returns the sum of the series of probekv_NAME for each server, or None if it does not answer."""

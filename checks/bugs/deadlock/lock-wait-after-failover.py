@@ -34,7 +34,7 @@ public class ScanReports {
 
 async def run_case(cluster):
     await asyncio.sleep(2)
-    shards = cluster.get_status()["shards"][1:]
+    shards = cluster.spread_leaders()
     port = cluster.ports[0]
     connection = await open_connection(port)
     for start in range(0, 10_000, 500):

@@ -17,9 +17,7 @@ CLIENT_COUNT, THINK_SECONDS = 40, float(os.environ.get("THINK_SECONDS", 0.1))
 
 async def run_case(cluster):
     await asyncio.sleep(3)
-    shards = [shard for shard in cluster.get_status()["shards"] if shard["leader_id"] == 3 and shard["end_slot"] > 0]
-    if len(shards) < 2:
-        raise RuntimeError(f"the third server leads {len(shards)} shards")
+    shards = [shard for shard in cluster.spread_leaders() if shard["leader_id"] == 3]
     stop_event, results = asyncio.Event(), []
 
     async def run_transfers(index):
