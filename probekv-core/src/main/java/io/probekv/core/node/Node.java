@@ -1,5 +1,6 @@
 package io.probekv.core.node;
 
+import io.probekv.protocol.FailureReason;
 import io.probekv.core.clock.ClusterClock;
 import io.probekv.core.clock.LogSummarizer;
 import io.probekv.core.flow.Costs;
@@ -47,15 +48,6 @@ import org.jspecify.annotations.Nullable;
  * Everything that runs on one loop of a server. The server and the simulator both use this class.
  */
 public final class Node {
-  private static final long HANDOVER_POLL_MS = 20;
-
-  /**
-   * How long a shutdown waits for earlier lock holders. The rest of its 5 s is for the transfers.
-   */
-  private static final long HOLDER_TIMEOUT_MS = 3_500;
-
-  private static final String SHUTDOWN_REASON = "is shutting down";
-
   private final Loop loop;
   private final Store store;
   private final ServerContext context;
@@ -64,6 +56,7 @@ public final class Node {
   private final Coordinator coordinator;
   private final ShardHost shardHost;
   private final ReplicaHost replicaHost;
+  private final ClusterRequestHandler requestHandler;
   private final PlanExecutor planExecutor;
 
   public Node(Loop loop, LogStore logStore, Store store, ServerContext context) {
@@ -104,7 +97,7 @@ public final class Node {
             context.shutdownHolders);
     replicaHost =
         new ReplicaHost(
-            loop, logStore, store, context.localReplicas, this::openStateMachine, placement);
+            loop, logStore, store, context.localReplicas, this::openStateMachine, placement, placement);
     // A deferred follower loses elections. Of three servers, one would inherit every leadership of
     // a failed one.
     replicaHost.restrictDeferredFollowers(
@@ -114,6 +107,7 @@ public final class Node {
     planExecutor =
         new PlanExecutor(
             loop, placement, replicaHost, context.activeVersion, StripeHints::computeLeaseMs);
+    requestHandler = new ClusterRequestHandler(loop, context, placement, replicaHost);
     context.registerNode(loop.getLoopIndex(), this);
   }
 
@@ -152,7 +146,7 @@ public final class Node {
     placement.start(
         replicaHost,
         new ShardHostAdapter(shardHost),
-        () -> coordinator.startDraining("was removed from the cluster"));
+        () -> coordinator.startDraining(FailureReason.UNSPECIFIED, "was removed from the cluster"));
     if (context.isBootstrapping) {
       clock.startInNewCluster();
     } else {
@@ -177,6 +171,14 @@ public final class Node {
   /** Returns whether this server is a member of {@code group}, and this loop hosts it. */
   public boolean isAssignedGroup(ShardInfo group) {
     return placement.isAssignedGroup(group);
+  }
+
+  ClusterClock getClock() {
+    return clock;
+  }
+
+  PlanExecutor getPlanExecutor() {
+    return planExecutor;
   }
 
   Loop getLoop() {
@@ -250,89 +252,14 @@ public final class Node {
    * Executes {@code request}. {@code onReply} runs once on this loop, possibly inside this call.
    */
   public void handleClusterRequest(ClusterRequest request, Consumer<Reply> onReply) {
-    String error = checkRequest(request);
-    if (error != null) {
-      onReply.accept(Reply.Failure.of(ErrorCode.ERR, error));
-    } else if (request instanceof ClusterRequest.GetMap) {
-      onReply.accept(new ClusterReply.CurrentMap(loop.getServerId(), getRouter().getClusterMap()));
-    } else if (request instanceof ClusterRequest.Feed feed) {
-      FeedDispatcher.dispatchRequest(loop, context, feed, onReply);
-    } else if (request instanceof ClusterRequest.TrustDisk) {
-      replicaHost.trustDisk(
-          resumed -> {
-            if (resumed.refusedGroupIds().isEmpty()) {
-              loop.runOnLoop(0, () -> context.getNode(0).clock.ignoreSilentServers());
-            }
-            onReply.accept(resumed);
-          });
-    } else if (request instanceof ClusterRequest.LossRequest loss) {
-      Node first = context.getNode(0);
-      Consumer<Reply> returnReply =
-          reply -> first.loop.runOnLoop(loop.getLoopIndex(), () -> onReply.accept(reply));
-      loop.runOnLoop(0, () -> first.planExecutor.handleRequest(loss, returnReply));
-    } else {
-      placement.forwardRequest(request, onReply);
-    }
-  }
-
-  private @Nullable String checkRequest(ClusterRequest request) {
-    if (request instanceof ClusterRequest.GetIdentity
-        || request instanceof ClusterRequest.Initialize) {
-      return "server " + loop.getServerId() + " already belongs to a cluster";
-    }
-    if (request instanceof ClusterRequest.UnversionedJoin) {
-      return "a build before 1.0.0 is too old for this cluster; install release "
-          + context.activeVersion.getRelease().name();
-    }
-    if (request instanceof ClusterRequest.AcceptLoss) {
-      return "use the 'probekv accept-loss' of release "
-          + context.activeVersion.getRelease().name();
-    }
-    if (request instanceof ClusterRequest.Split split) {
-      return Limits.checkRange("slot", split.slot(), 1, Key.SLOT_COUNT - 1);
-    }
-    if (request instanceof ClusterRequest.TrustDisk trust
-        && trust.serverId() != loop.getServerId()) {
-      return "this is server " + loop.getServerId() + ", not server " + trust.serverId();
-    }
-    return request instanceof ClusterRequest.Join join
-        ? MembershipRules.checkServer(join.zone(), join.address())
-        : null;
+    requestHandler.handleRequest(request, onReply);
   }
 
   /**
-   * Prepares a shutdown: refuses new transactions, lets lock holders finish, and transfers
-   * leaderships. {@code onDone} runs when none of either remain, which may be never, so the caller
-   * applies a timeout.
+   * Prepares a shutdown. {@code onDone} runs when no transaction or leadership remains, which may
+   * be never, so the caller applies a timeout.
    */
   public void handOver(Runnable onDone) {
-    coordinator.startDraining(SHUTDOWN_REASON);
-    awaitLockHolders(loop.getMonotonicMs(), onDone);
-  }
-
-  /**
-   * A transfer drops the locks of unprepared transactions, so it starts after those of {@code
-   * startMs} have ended.
-   */
-  private void awaitLockHolders(long startMs, Runnable onDone) {
-    if (loop.getMonotonicMs() - startMs < HOLDER_TIMEOUT_MS
-        && shardHost.getShards().stream().anyMatch(shard -> shard.hasEarlierLockHolder(startMs))) {
-      loop.schedule(HANDOVER_POLL_MS, () -> awaitLockHolders(startMs, onDone));
-      return;
-    }
-    placement.markStopping();
-    replicaHost.startHandover();
-    pollHandover(onDone);
-  }
-
-  private void pollHandover(Runnable onDone) {
-    boolean hasTransferableLeadership =
-        replicaHost.getStatuses().stream()
-            .anyMatch(
-                status ->
-                    status.role() == ReplicaStatus.Role.LEADER
-                        && status.membership().voters().size() > 1);
-    boolean isDone = !hasTransferableLeadership && coordinator.getOpenTransactionCount() == 0;
-    loop.schedule(HANDOVER_POLL_MS, isDone ? onDone : () -> pollHandover(onDone));
+    new Handover(loop, coordinator, shardHost, placement, replicaHost, onDone).start();
   }
 }

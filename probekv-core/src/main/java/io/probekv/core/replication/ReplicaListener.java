@@ -19,34 +19,6 @@ public interface ReplicaListener {
   /** The local replica of a forked group has started. It is called on the child's loop. */
   default void onGroupForked(int parentGroupId, int childGroupId) {}
 
-  /**
-   * Returns the members of {@code groupId} that are known from outside its log. This call comes at
-   * once.
-   */
-  default List<Integer> listKnownMembers(int groupId) {
-    return List.of();
-  }
-
-  /** Returns the map's entry of {@code groupId}, or null. This call comes at once. */
-  default @Nullable ShardInfo findKnownGroup(int groupId) {
-    return null;
-  }
-
-  /** See {@code ClusterMap.findResumptionTerm}. This call comes at once. */
-  default long findResumptionTerm(int groupId, int firstSlot) {
-    return 0;
-  }
-
-  /** Returns the ids of the map's servers. This call comes at once. */
-  default List<Integer> listKnownServers() {
-    return List.of();
-  }
-
-  /** Returns null if the map lacks {@code groupId}. This call comes at once. */
-  default @Nullable EmptyGroup createEmptyGroup(int groupId) {
-    return null;
-  }
-
   /** Fetches the map of {@code serverId}, and merges it into this server's. */
   default void mergeMapOf(int serverId) {}
 

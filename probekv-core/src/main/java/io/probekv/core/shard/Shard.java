@@ -252,7 +252,6 @@ public final class Shard implements StateMachine {
   public void onLeadershipLost() {
     if (leader != null) {
       leader.close();
-      leader.getSplitter().close();
       environment.pendingReads.removeShardReads(id);
       leader = null;
     }

@@ -168,7 +168,7 @@ public final class ClientSession extends Session {
   private void completeLockingRead(Transaction transaction, PendingRequest request, Reply values) {
     long expiryTimestamp = transaction.getOptions().expiryTimestamp();
     if (expiryTimestamp != 0 && context.clock().nextTimestamp() > expiryTimestamp) {
-      transaction.abort(ErrorCode.UNAVAILABLE, IdempotencyRecord.MAY_HAVE_EXPIRED);
+      transaction.abort(Reply.Failure.ofLateRefusal(transaction.getAge()));
     } else {
       transaction.completeRequest(request, values);
     }

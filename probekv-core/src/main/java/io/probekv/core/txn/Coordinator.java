@@ -136,8 +136,8 @@ public final class Coordinator {
    * Refuses new transactions with {@code UNAVAILABLE} and {@code reason}, and lets the open ones
    * finish.
    */
-  public void startDraining(String reason) {
-    table.startDraining(reason);
+  public void startDraining(FailureReason reason, String description) {
+    table.startDraining(Reply.Failure.of(ErrorCode.UNAVAILABLE, reason, "server " + context.loop().getServerId() + " " + description));
   }
 
   public void handleMessage(int senderId, CoordinatorMessage message) {

@@ -1,5 +1,6 @@
 package io.probekv.sim.raft;
 
+import io.probekv.core.replication.ClusterView;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,7 +31,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated server that runs only replica hosts and {@link ListStateMachine}s. */
-final class RaftServer implements ReplicaListener {
+final class RaftServer implements ClusterView, ReplicaListener {
   final int id;
   final SimDisk disk;
   private final RaftCluster cluster;
@@ -60,7 +61,7 @@ final class RaftServer implements ReplicaListener {
               store,
               localReplicas,
               (groupId, log) -> openMachine(groupId, log, store),
-              this);
+              this, this);
       loop.setMessageHandler(
           (from, message) -> {
             if (message instanceof RaftMessage toReplica) {

@@ -1,5 +1,6 @@
 package io.probekv.core.placement.agent;
 
+import io.probekv.core.replication.ClusterView;
 import io.probekv.core.placement.ActiveVersion;
 import io.probekv.core.placement.PlacementSettings;
 import io.probekv.core.placement.group.PlacementGroup;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One loop's entry point to placement: its router, and the link between its replicas and loop 0.
  */
-public final class Placement implements ReplicaListener {
+public final class Placement implements ClusterView, ReplicaListener {
   private static final long TICK_MS = 250;
 
   private final Loop loop;

@@ -101,7 +101,7 @@ public final class AppliedState {
         || KeyRanges.containsAll(redundantRanges, storedState.getRanges())) {
       return true;
     }
-    EmptyGroup group = context.listener.createEmptyGroup(state.groupId());
+    EmptyGroup group = context.cluster.createEmptyGroup(state.groupId());
     if (group == null || !KeyRanges.containsAll(redundantRanges, group.ranges())) {
       fetchMap(senderId);
     } else if (isComplete()) {

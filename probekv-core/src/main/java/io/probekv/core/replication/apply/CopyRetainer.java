@@ -64,7 +64,7 @@ final class CopyRetainer {
     if (copy == null || factory == null || isRunning || storedState.isClosed()) {
       return;
     }
-    EmptyGroup group = context.listener.createEmptyGroup(groupId);
+    EmptyGroup group = context.cluster.createEmptyGroup(groupId);
     if (copy.timestamp() == 0
         || (group != null && !KeyRanges.containsAll(group.ranges(), storedState.getRanges()))) {
       isRunning = true;

@@ -1,5 +1,6 @@
 package io.probekv.core.replication.context;
 
+import io.probekv.core.replication.ClusterView;
 import io.probekv.core.replication.CopyEditor;
 import io.probekv.core.replication.ReplicaListener;
 import io.probekv.core.replication.StateMachineFactory;
@@ -23,6 +24,7 @@ public final class HostContext {
   public final DiskHistory diskHistory;
   public final StateMachineFactory factory;
   public final ReplicationMetrics metrics;
+  public final ClusterView cluster;
   public final ReplicaListener listener;
   public final RoundTripBaselines roundTripBaselines = new RoundTripBaselines();
   public final FollowerRanking followerRanking = new FollowerRanking();
@@ -44,7 +46,8 @@ public final class HostContext {
       RangeClaims rangeClaims,
       DiskHistory diskHistory,
       StateMachineFactory factory,
-      ReplicaListener listener) {
+      ClusterView cluster, ReplicaListener listener) {
+    this.cluster = cluster;
     this.loop = loop;
     this.serverId = loop.getServerId();
     this.logStore = logStore;

@@ -58,7 +58,7 @@ final class LossResumer {
   private boolean tryAdvance(Task task) {
     Resumption resumption = task.resumption;
     ShardInfo group = resumption.group();
-    if (context.listener.findResumptionTerm(group.id(), group.firstSlot()) > group.term()
+    if (context.cluster.findResumptionTerm(group.id(), group.firstSlot()) > group.term()
         || table.hasTombstone(group.id())) {
       return false;
     }
@@ -85,7 +85,7 @@ final class LossResumer {
     ShardInfo group = resumption.group();
     Membership membership = new Membership(position.index(), group.replicas(), List.of());
     if (resumption.isEmpty()) {
-      EmptyGroup empty = context.listener.createEmptyGroup(group.id());
+      EmptyGroup empty = context.cluster.createEmptyGroup(group.id());
       if (empty == null || !state.tryClearForSnapshot(empty.ranges(), () -> {})) {
         return false;
       }
@@ -108,7 +108,7 @@ final class LossResumer {
     LogPosition lastPosition = replica.state.log().getLastPosition();
     return new Inventory.Replica(
         replica.groupId,
-        context.listener.findKnownGroup(replica.groupId),
+        context.cluster.findKnownGroup(replica.groupId),
         content,
         getActivity(replica),
         KeyRanges.getFirstSlot(replica.storedState.getRanges()),

@@ -1,5 +1,6 @@
 package io.probekv.core.replication.host;
 
+import io.probekv.core.replication.ClusterView;
 import io.probekv.core.replication.CopyEditor;
 import io.probekv.core.replication.ReplicaListener;
 import io.probekv.core.replication.StateMachineFactory;
@@ -52,7 +53,7 @@ public final class ReplicaHost {
       Store store,
       LocalReplicas localReplicas,
       StateMachineFactory factory,
-      ReplicaListener listener) {
+      ClusterView cluster, ReplicaListener listener) {
     this.localReplicas = localReplicas;
     context =
         new HostContext(
@@ -62,7 +63,7 @@ public final class ReplicaHost {
             localReplicas.rangeClaims,
             localReplicas.diskHistory,
             factory,
-            listener);
+            cluster, listener);
     table = new ReplicaTable(context, localReplicas::startChildren);
     lossResumer = new LossResumer(table);
   }
@@ -272,7 +273,7 @@ public final class ReplicaHost {
    */
   private boolean isGroupKnown(ReplicaStatus status) {
     return !status.membership().voters().isEmpty()
-        || context.listener.findKnownGroup(status.groupId()) != null
+        || context.cluster.findKnownGroup(status.groupId()) != null
         || hasFoundRemoteState(status.groupId());
   }
 }

@@ -269,7 +269,7 @@ final class ReplicaTable {
 
   /** A member that has missed this server's addition reports it as removed. */
   private boolean isListedInMapAfter(RaftMessage.Removed removal) {
-    ShardInfo group = context.listener.findKnownGroup(removal.groupId());
+    ShardInfo group = context.cluster.findKnownGroup(removal.groupId());
     return group != null
         && group.hasMember(context.serverId)
         && group.configVersion()
@@ -304,10 +304,10 @@ final class ReplicaTable {
 
   private long findResumptionTerm(int groupId, List<KeyRange> ranges) {
     if (!ranges.isEmpty()) {
-      return context.listener.findResumptionTerm(groupId, KeyRanges.getFirstSlot(ranges));
+      return context.cluster.findResumptionTerm(groupId, KeyRanges.getFirstSlot(ranges));
     }
-    ShardInfo group = context.listener.findKnownGroup(groupId);
-    return group == null ? 0 : context.listener.findResumptionTerm(groupId, group.firstSlot());
+    ShardInfo group = context.cluster.findKnownGroup(groupId);
+    return group == null ? 0 : context.cluster.findResumptionTerm(groupId, group.firstSlot());
   }
 
   /**
@@ -321,7 +321,7 @@ final class ReplicaTable {
       return false;
     }
     if (replica.appliedState.getContent() == Content.NONE
-        || context.listener.findKnownGroup(replica.groupId) == null) {
+        || context.cluster.findKnownGroup(replica.groupId) == null) {
       storedHardStates.put(replica.groupId, createHardState(replica.groupId).withLostData());
       deleteReplica(replica);
     } else {

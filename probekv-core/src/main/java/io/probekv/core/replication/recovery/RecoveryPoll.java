@@ -154,7 +154,7 @@ final class RecoveryPoll {
    * Membership#UNKNOWN}.
    */
   private Membership findNewerMapMembership() {
-    ShardInfo group = context.listener.findKnownGroup(groupId);
+    ShardInfo group = context.cluster.findKnownGroup(groupId);
     long index = listRequiredMemberships().stream().mapToLong(Membership::index).max().orElse(0);
     return group != null
             && index > 0
@@ -175,10 +175,10 @@ final class RecoveryPoll {
     Map<Integer, Long> members = new TreeMap<>();
     // The lost disks may have been the only ones to know of a newer member, which has their log.
     if (!listLostQuorum().isEmpty()) {
-      context.listener.listKnownMembers(groupId).forEach(id -> members.put(id, 0L));
+      context.cluster.listKnownMembers(groupId).forEach(id -> members.put(id, 0L));
     }
     if (isSoleVoter()) {
-      context.listener.listKnownServers().forEach(id -> members.put(id, 0L));
+      context.cluster.listKnownServers().forEach(id -> members.put(id, 0L));
     }
     Membership mapMembership = findNewerMapMembership();
     mapMembership.getMembers().forEach(id -> members.put(id, mapMembership.index()));
@@ -203,7 +203,7 @@ final class RecoveryPoll {
    * releases gave a sole voter peers, and this disk may be an image from before they became voters.
    */
   boolean isSoleVoterWithPeers() {
-    return isSoleVoter() && context.listener.listKnownServers().size() > 1;
+    return isSoleVoter() && context.cluster.listKnownServers().size() > 1;
   }
 
   /** Returns whether every server that may know of a later commit has answered. */

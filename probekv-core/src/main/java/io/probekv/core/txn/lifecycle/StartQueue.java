@@ -33,7 +33,7 @@ final class StartQueue {
   private final Consumer<Transaction> onStart;
   private boolean retryScheduled;
   private boolean starting;
-  private @Nullable String drainReason;
+  private Reply.@Nullable Failure drainRefusal;
 
   StartQueue(CoordinatorContext context, Consumer<Transaction> onStart) {
     this.onStart = onStart;
@@ -49,15 +49,14 @@ final class StartQueue {
     return queue.size();
   }
 
-  void startDraining(String reason) {
-    drainReason = reason;
+  void startDraining(Reply.Failure refusal) {
+    drainRefusal = refusal;
   }
 
   /** Returns why a transaction with {@code timeoutMs}, or 0 for none, may not begin, or null. */
   Reply.@Nullable Failure findRefusal(int openTransactionCount, int timeoutMs) {
-    if (drainReason != null) {
-      return Reply.Failure.of(
-          ErrorCode.UNAVAILABLE, "server " + loop.getServerId() + " " + drainReason);
+    if (drainRefusal != null) {
+      return drainRefusal;
     }
     if (openTransactionCount >= maxOpenCount) {
       return Reply.Failure.ofOverload(

@@ -60,8 +60,8 @@ public final class TransactionTable {
     return startQueue.findRefusal(getOpenCount(), timeoutMs);
   }
 
-  public void startDraining(String reason) {
-    startQueue.startDraining(reason);
+  public void startDraining(Reply.Failure refusal) {
+    startQueue.startDraining(refusal);
     nextSequence = Math.max(nextSequence, TxnId.MIN_DRAIN_SEQUENCE);
   }
 
