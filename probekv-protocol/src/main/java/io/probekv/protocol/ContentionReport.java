@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * The lock waiting that one key has caused. A striped counter is reported under its home key. Times
+ * The lock waiting that one key has caused. A striped counter is reported under its base key. Times
  * that end in {@code AtMs} are Unix times.
  *
  * @param waitMs the sum over all waiting requests

@@ -19,7 +19,7 @@ public record DeadlockCycle(List<Member> members, int omittedCount) {
   public record Member(
       TxnId txnId, String label, Key key, LockMode mode, LockMode heldMode, int shardId) {
     public Member {
-      key = key.getHomeKey();
+      key = key.getBaseKey();
     }
 
     @Override

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable key with its slot. Keys sort by slot and then by unsigned bytes, as on disk.
  *
- * <p>A stripe of a counter has the bytes of its home key in another slot, so it collides with no
+ * <p>A stripe of a counter has the bytes of its base key in another slot, so it collides with no
  * client's key. Stripe {@code i} is offset by the 16 bits of {@code i} in reverse order, so the
  * first {@code n} stripes are evenly spread for every {@code n}.
  */
@@ -26,7 +26,7 @@ public final class Key implements Comparable<Key> {
 
   private final byte[] bytes;
 
-  /** 0 for a home key. */
+  /** 0 for a base key. */
   private final char stripeIndex;
 
   // Both are computed on first use; 0 means not computed. A race only repeats the computation.
@@ -44,11 +44,11 @@ public final class Key implements Comparable<Key> {
 
   /** Returns the key that is stored with {@code bytes} in {@code slot}, which may be a stripe. */
   public static Key wrapInSlot(byte[] bytes, int slot) {
-    Key home = wrap(bytes);
-    return home.getStripe(reverseSlotBits(slot - home.getSlot()));
+    Key base = wrap(bytes);
+    return base.getStripe(reverseSlotBits(slot - base.getSlot()));
   }
 
-  /** Returns stripe {@code index} of this home key. Index 0 is the home key itself. */
+  /** Returns stripe {@code index} of this base key. Index 0 is the base key itself. */
   public Key getStripe(int index) {
     if (index == 0) {
       return this;
@@ -67,12 +67,12 @@ public final class Key implements Comparable<Key> {
     return stripeIndex;
   }
 
-  public Key getHomeKey() {
+  public Key getBaseKey() {
     return isStripe() ? wrap(bytes) : this;
   }
 
   /**
-   * Returns the lowest index of a stripe of this home key from {@code firstSlot} up to {@code
+   * Returns the lowest index of a stripe of this base key from {@code firstSlot} up to {@code
    * endSlot}.
    */
   public int findLowestStripeIndex(int firstSlot, int endSlot) {
@@ -90,8 +90,8 @@ public final class Key implements Comparable<Key> {
   }
 
   /** The factor is odd, so keys with equal bytes and equal hashes are equal. */
-  private static int mixStripeIndex(int homeHash, int index) {
-    return homeHash + index * 0x9E3779B9;
+  private static int mixStripeIndex(int baseHash, int index) {
+    return baseHash + index * 0x9E3779B9;
   }
 
   /** Returns a key backed by {@code bytes}, which the caller must not modify afterwards. */
@@ -113,8 +113,8 @@ public final class Key implements Comparable<Key> {
     if (slot == 0) {
       int tagEnd = findTagEnd();
       int start = tagEnd < 0 ? 0 : findByte('{', 0) + 1;
-      int homeSlot = hashRange(start, tagEnd < 0 ? bytes.length : tagEnd) >>> SLOT_BITS;
-      slot = (char) (homeSlot + reverseSlotBits(stripeIndex));
+      int baseSlot = hashRange(start, tagEnd < 0 ? bytes.length : tagEnd) >>> SLOT_BITS;
+      slot = (char) (baseSlot + reverseSlotBits(stripeIndex));
     }
     return slot;
   }

@@ -12,7 +12,7 @@ public enum ValueKind {
   /** Written in disk format 1, which stored no kind: a plain value or a format 1 record. */
   UNTYPED,
   /**
-   * The home value of a {@code StripedCounter}, or a binary {@code StripeValue}. Clients only ever
+   * The base value of a {@code StripedCounter}, or a binary {@code StripeValue}. Clients only ever
    * see the plain sum.
    */
   STRIPED,

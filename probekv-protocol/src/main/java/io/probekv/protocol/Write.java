@@ -87,8 +87,8 @@ public sealed interface Write extends Operation {
   }
 
   /**
-   * Lists {@code stripeCount} stripes in a home value that lists {@code currentCount}. With equal
-   * counts, it moves credits from a stripe or to a home value. It commutes with adds. No client may
+   * Lists {@code stripeCount} stripes in a base value that lists {@code currentCount}. With equal
+   * counts, it moves credits from a stripe or to a base value. It commutes with adds. No client may
    * send it, and none receives it.
    *
    * @param delta is added to the key's number

@@ -12,19 +12,19 @@ class KeyTest {
   void lowestStripeIndexEqualsThatOfLinearSearch() {
     Random random = new Random(1);
     for (int i = 0; i < 300; i++) {
-      Key home = Key.of("counter" + i);
+      Key base = Key.of("counter" + i);
       int firstSlot = random.nextInt(Key.SLOT_COUNT);
       int endSlot =
           Math.min(Key.SLOT_COUNT, firstSlot + 1 + random.nextInt(1 << random.nextInt(17)));
       int expected = 0;
-      while (home.getStripe(expected).getSlot() < firstSlot
-          || home.getStripe(expected).getSlot() >= endSlot) {
+      while (base.getStripe(expected).getSlot() < firstSlot
+          || base.getStripe(expected).getSlot() >= endSlot) {
         expected++;
       }
 
-      assertThat(home.findLowestStripeIndex(firstSlot, endSlot)).isEqualTo(expected);
-      Key stripe = home.getStripe(expected);
-      assertThat(Key.wrapInSlot(home.getBytes(), stripe.getSlot())).isEqualTo(stripe);
+      assertThat(base.findLowestStripeIndex(firstSlot, endSlot)).isEqualTo(expected);
+      Key stripe = base.getStripe(expected);
+      assertThat(Key.wrapInSlot(base.getBytes(), stripe.getSlot())).isEqualTo(stripe);
     }
   }
 

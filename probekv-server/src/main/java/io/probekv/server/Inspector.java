@@ -15,7 +15,7 @@ import io.probekv.protocol.TransactionReport;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.cluster.SlowServer;
@@ -121,7 +121,7 @@ final class Inspector {
                 .forEach(count -> countsByFamily.merge(count.family(), count.count(), Long::sum)));
     return new InspectReply.Status(
         loops.get(0).getLoop().getServerId(),
-        new InspectReply.Version(Release.getCurrent(), nodes.get(0).getClusterVersion()),
+        new InspectReply.Version(ReleaseInfo.getCurrent(), nodes.get(0).getClusterVersion()),
         ManagementFactory.getRuntimeMXBean().getUptime(),
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime(),
         countsByFamily.entrySet().stream()

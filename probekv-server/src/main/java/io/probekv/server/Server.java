@@ -12,7 +12,7 @@ import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.server.bootstrap.AddressMonitor;
 import io.probekv.server.bootstrap.Assignment;
 import io.probekv.server.bootstrap.Bootstrapper;
@@ -201,7 +201,7 @@ public final class Server {
             settings.node(),
             assignment.map(),
             new ActiveVersion(
-                Release.getCurrent(),
+                ReleaseInfo.getCurrent(),
                 assignment.clusterVersion(),
                 bootstrapper::saveClusterVersion,
                 FatalErrors::haltWithReason),

@@ -15,7 +15,7 @@ import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterEpoch;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.wire.ClusterVersions;
@@ -135,7 +135,7 @@ public final class AcceptLossCommand implements Callable<Integer> {
           "servers "
               + oldServerIds
               + " run a release without cluster epochs; restart them with release "
-              + Release.getCurrent().name()
+              + ReleaseInfo.getCurrent().name()
               + " first");
     }
   }

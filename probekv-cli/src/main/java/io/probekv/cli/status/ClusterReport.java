@@ -6,7 +6,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ServerState;
@@ -57,7 +57,7 @@ public record ClusterReport(
       String address,
       ServerState state,
       boolean up,
-      @Nullable Release release,
+      @Nullable ReleaseInfo release,
       long uptimeS,
       int replicaCount,
       long leaderCount,
@@ -65,7 +65,7 @@ public record ClusterReport(
       String problem,
       String warning) {}
 
-  /** One of the keys with the most lock requests. A striped counter has its home shard's id. */
+  /** One of the keys with the most lock requests. A striped counter has its base shard's id. */
   public record HotKeyRow(Key key, int shardId, long requestsPerS) {}
 
   /** The oldest transaction that blocks others on some shard, with the waiters of all stripes. */
@@ -100,7 +100,7 @@ public record ClusterReport(
 
   /** Returns the cluster version, the servers' releases, and whether an upgrade is unfinished. */
   String describeVersions() {
-    Map<Release, List<Integer>> serverIdsByRelease = new LinkedHashMap<>();
+    Map<ReleaseInfo, List<Integer>> serverIdsByRelease = new LinkedHashMap<>();
     for (ServerRow server : servers) {
       if (server.release() != null) {
         serverIdsByRelease
@@ -114,7 +114,7 @@ public record ClusterReport(
           .map(entry -> entry.getKey().formatName() + " on servers " + entry.getValue())
           .collect(Collectors.joining("; ", prefix + ", mixed releases: ", ""));
     }
-    Release release = serverIdsByRelease.keySet().iterator().next();
+    ReleaseInfo release = serverIdsByRelease.keySet().iterator().next();
     return prefix
         + ", release "
         + release.name()

@@ -7,7 +7,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Membership;
-import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.cluster.ServerInfo;
@@ -67,7 +67,7 @@ final class EvacuationProgressTest {
     InspectReply.Status status =
         new InspectReply.Status(
             1,
-            new InspectReply.Version(Release.getCurrent(), 2),
+            new InspectReply.Version(ReleaseInfo.getCurrent(), 2),
             0,
             0,
             List.of(),

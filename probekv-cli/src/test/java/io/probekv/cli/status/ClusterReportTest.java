@@ -8,7 +8,7 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Membership;
-import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
@@ -62,8 +62,8 @@ final class ClusterReportTest {
 
   @Test
   void versionLineNamesMixedReleasesAndAPendingFinalization() {
-    Release old = new Release("1.0.0", 1, 1);
-    Release next = new Release("1.1.0", 1, 2);
+    ReleaseInfo old = new ReleaseInfo("1.0.0", 1, 1);
+    ReleaseInfo next = new ReleaseInfo("1.1.0", 1, 2);
     assertThat(describeVersions(1, old, old)).isEqualTo("Cluster version 1, release 1.0.0");
     assertThat(describeVersions(1, next, old))
         .isEqualTo(
@@ -73,9 +73,9 @@ final class ClusterReportTest {
     assertThat(describeVersions(2, next, next)).isEqualTo("Cluster version 2, release 1.1.0");
   }
 
-  private static String describeVersions(int clusterVersion, Release... releases) {
+  private static String describeVersions(int clusterVersion, ReleaseInfo... releases) {
     Map<Integer, InspectReply.Status> replies = new TreeMap<>();
-    for (Release release : releases) {
+    for (ReleaseInfo release : releases) {
       int serverId = replies.size() + 1;
       InspectReply.Version version = new InspectReply.Version(release, clusterVersion);
       replies.put(
@@ -220,7 +220,7 @@ final class ClusterReportTest {
             1, serverId, role, 2, 1, MEMBERSHIP, MEMBERSHIP, 9, 9, 9, followers, "", null);
     return new InspectReply.Status(
         serverId,
-        new InspectReply.Version(Release.getCurrent(), 1),
+        new InspectReply.Version(ReleaseInfo.getCurrent(), 1),
         0,
         0,
         List.of(),

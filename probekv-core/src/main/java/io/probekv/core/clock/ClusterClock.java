@@ -107,7 +107,7 @@ public final class ClusterClock {
 
   public void startInNewCluster() {
     isNewCluster = true;
-    ignoreSilentServers();
+    ignoreUnresponsiveServers();
     tick();
   }
 
@@ -133,7 +133,7 @@ public final class ClusterClock {
   }
 
   /** Lets the servers that answer set the time, without those of the other shards. */
-  public void ignoreSilentServers() {
+  public void ignoreUnresponsiveServers() {
     requiresAllShards = false;
     awaitedIds = List.of();
   }

@@ -157,7 +157,7 @@ public final class LogSummarizer {
       return prepare.timestamp();
     } else if (command instanceof ShardCommand.Outcome outcome) {
       return outcome.commitTimestamp();
-    } else if (command instanceof ShardCommand.RaiseCeiling raise) {
+    } else if (command instanceof ShardCommand.RaiseMaxReadTimestamp raise) {
       return raise.timestamp();
     } else if (command instanceof ShardCommand.CloseTimestamp close) {
       return close.timestamp();

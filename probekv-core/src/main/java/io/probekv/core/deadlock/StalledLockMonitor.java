@@ -69,7 +69,7 @@ final class StalledLockMonitor {
       nextSampleMs =
           nowMs
               + Math.min(
-                  MAX_STALL_INTERVAL_MS, STALL_INTERVAL_MS + loop.getCongestionAllowanceMs() / 2);
+                  MAX_STALL_INTERVAL_MS, STALL_INTERVAL_MS + loop.getTimeoutExtensionMs() / 2);
       stalledSerial = sampledSerial;
       sampledSerial = table.getLastSerial();
     }

@@ -1,48 +1,17 @@
 package io.probekv.core.node;
 
-import io.probekv.core.clock.ClusterClock;
-import io.probekv.core.clock.LogSummarizer;
-import io.probekv.core.flow.Costs;
-import io.probekv.core.loss.PlanExecutor;
 import io.probekv.core.placement.agent.Placement;
-import io.probekv.core.placement.group.PlacementCopyEditor;
 import io.probekv.core.placement.map.MembershipRules;
-import io.probekv.core.replication.CopyEditor;
-import io.probekv.core.replication.ReplicatedLog;
-import io.probekv.core.replication.StateMachine;
 import io.probekv.core.replication.host.ReplicaHost;
-import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
-import io.probekv.core.runtime.ShardRouter;
-import io.probekv.core.shard.ShardHost;
-import io.probekv.core.shard.locking.DirectLocker;
-import io.probekv.core.storage.LogStore;
-import io.probekv.core.storage.Store;
-import io.probekv.core.storage.StoreBatch;
-import io.probekv.core.stripe.StripeHints;
-import io.probekv.core.txn.Coordinator;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.client.TxnRequest;
-import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.ReplicaStatus;
-import io.probekv.protocol.cluster.ShardInfo;
-import io.probekv.protocol.cluster.SlowServer;
-import io.probekv.protocol.peer.CoordinatorMessage;
-import io.probekv.protocol.peer.DetectorMessage;
-import io.probekv.protocol.peer.EpochMessage;
-import io.probekv.protocol.peer.PeerMessage;
-import io.probekv.protocol.peer.PlacementMessage;
-import io.probekv.protocol.peer.RaftMessage;
-import io.probekv.protocol.peer.ShardMessage;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import io.probekv.protocol.FailureReason;
 
 /** Checks a client's request about the cluster, and passes it to the part that executes it. */
 final class ClusterRequestHandler {
@@ -51,7 +20,8 @@ final class ClusterRequestHandler {
   private final Placement placement;
   private final ReplicaHost replicaHost;
 
-  ClusterRequestHandler(Loop loop, ServerContext context, Placement placement, ReplicaHost replicaHost) {
+  ClusterRequestHandler(
+      Loop loop, ServerContext context, Placement placement, ReplicaHost replicaHost) {
     this.loop = loop;
     this.context = context;
     this.placement = placement;
@@ -63,14 +33,15 @@ final class ClusterRequestHandler {
     if (error != null) {
       onReply.accept(Reply.Failure.of(ErrorCode.ERR, error));
     } else if (request instanceof ClusterRequest.GetMap) {
-      onReply.accept(new ClusterReply.CurrentMap(loop.getServerId(), placement.getRouter().getClusterMap()));
+      onReply.accept(
+          new ClusterReply.CurrentMap(loop.getServerId(), placement.getRouter().getClusterMap()));
     } else if (request instanceof ClusterRequest.Feed feed) {
       FeedDispatcher.dispatchRequest(loop, context, feed, onReply);
     } else if (request instanceof ClusterRequest.TrustDisk) {
       replicaHost.trustDisk(
           resumed -> {
             if (resumed.refusedGroupIds().isEmpty()) {
-              loop.runOnLoop(0, () -> context.getNode(0).getClock().ignoreSilentServers());
+              loop.runOnLoop(0, () -> context.getNode(0).getClock().ignoreUnresponsiveServers());
             }
             onReply.accept(resumed);
           });

@@ -1,50 +1,17 @@
 package io.probekv.core.node;
 
-import io.probekv.core.clock.ClusterClock;
-import io.probekv.core.clock.LogSummarizer;
-import io.probekv.core.flow.Costs;
-import io.probekv.core.loss.PlanExecutor;
 import io.probekv.core.placement.agent.Placement;
-import io.probekv.core.placement.group.PlacementCopyEditor;
-import io.probekv.core.placement.map.MembershipRules;
-import io.probekv.core.replication.CopyEditor;
-import io.probekv.core.replication.ReplicatedLog;
-import io.probekv.core.replication.StateMachine;
 import io.probekv.core.replication.host.ReplicaHost;
-import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
-import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.shard.ShardHost;
-import io.probekv.core.shard.locking.DirectLocker;
-import io.probekv.core.storage.LogStore;
-import io.probekv.core.storage.Store;
-import io.probekv.core.storage.StoreBatch;
-import io.probekv.core.stripe.StripeHints;
 import io.probekv.core.txn.Coordinator;
-import io.probekv.protocol.ErrorCode;
-import io.probekv.protocol.Key;
-import io.probekv.protocol.Limits;
-import io.probekv.protocol.client.ClusterReply;
-import io.probekv.protocol.client.ClusterRequest;
-import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.client.TxnRequest;
-import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.ReplicaStatus;
-import io.probekv.protocol.cluster.ShardInfo;
-import io.probekv.protocol.cluster.SlowServer;
-import io.probekv.protocol.peer.CoordinatorMessage;
-import io.probekv.protocol.peer.DetectorMessage;
-import io.probekv.protocol.peer.EpochMessage;
-import io.probekv.protocol.peer.PeerMessage;
-import io.probekv.protocol.peer.PlacementMessage;
-import io.probekv.protocol.peer.RaftMessage;
-import io.probekv.protocol.peer.ShardMessage;
-import java.util.List;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import io.probekv.protocol.FailureReason;
+import io.probekv.protocol.cluster.ReplicaStatus;
 
-/** Prepares one loop's shutdown: refuses new transactions, lets lock holders finish, and transfers leaderships. */
+/**
+ * Prepares one loop's shutdown: refuses new transactions, lets lock holders finish, and transfers
+ * leaderships.
+ */
 final class Handover {
   private static final long HANDOVER_POLL_MS = 20;
 
@@ -60,7 +27,13 @@ final class Handover {
   private final ReplicaHost replicaHost;
   private final Runnable onDone;
 
-  Handover(Loop loop, Coordinator coordinator, ShardHost shardHost, Placement placement, ReplicaHost replicaHost, Runnable onDone) {
+  Handover(
+      Loop loop,
+      Coordinator coordinator,
+      ShardHost shardHost,
+      Placement placement,
+      ReplicaHost replicaHost,
+      Runnable onDone) {
     this.loop = loop;
     this.coordinator = coordinator;
     this.shardHost = shardHost;

@@ -1,13 +1,11 @@
 package io.probekv.core.node;
 
-import io.probekv.protocol.FailureReason;
 import io.probekv.core.clock.ClusterClock;
 import io.probekv.core.clock.LogSummarizer;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.loss.PlanExecutor;
 import io.probekv.core.placement.agent.Placement;
 import io.probekv.core.placement.group.PlacementCopyEditor;
-import io.probekv.core.placement.map.MembershipRules;
 import io.probekv.core.replication.CopyEditor;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
@@ -22,15 +20,11 @@ import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.stripe.StripeHints;
 import io.probekv.core.txn.Coordinator;
-import io.probekv.protocol.ErrorCode;
-import io.probekv.protocol.Key;
-import io.probekv.protocol.Limits;
-import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.cluster.SlowServer;
 import io.probekv.protocol.peer.CoordinatorMessage;
@@ -42,7 +36,6 @@ import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that runs on one loop of a server. The server and the simulator both use this class.
@@ -97,7 +90,13 @@ public final class Node {
             context.shutdownHolders);
     replicaHost =
         new ReplicaHost(
-            loop, logStore, store, context.localReplicas, this::openStateMachine, placement, placement);
+            loop,
+            logStore,
+            store,
+            context.localReplicas,
+            this::openStateMachine,
+            placement,
+            placement);
     // A deferred follower loses elections. Of three servers, one would inherit every leadership of
     // a failed one.
     replicaHost.restrictDeferredFollowers(

@@ -1,6 +1,6 @@
 package io.probekv.core.placement;
 
-import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.ReleaseInfo;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -10,7 +10,7 @@ import java.util.function.IntConsumer;
  * <p>A finalization is never undone, so the server accepts a higher version from any other server.
  */
 public final class ActiveVersion {
-  private final Release release;
+  private final ReleaseInfo release;
   private final IntConsumer saveVersion;
   private final Consumer<String> stopServer;
   private volatile int clusterVersion;
@@ -22,7 +22,10 @@ public final class ActiveVersion {
    * @param stopServer ends the process with a message, because {@code release} is too old
    */
   public ActiveVersion(
-      Release release, int clusterVersion, IntConsumer saveVersion, Consumer<String> stopServer) {
+      ReleaseInfo release,
+      int clusterVersion,
+      IntConsumer saveVersion,
+      Consumer<String> stopServer) {
     this.release = release;
     this.clusterVersion = clusterVersion;
     this.saveVersion = saveVersion;
@@ -31,11 +34,11 @@ public final class ActiveVersion {
 
   /** Returns the version of a cluster that lives only in this process. */
   public static ActiveVersion createNewest() {
-    Release release = Release.getCurrent();
+    ReleaseInfo release = ReleaseInfo.getCurrent();
     return new ActiveVersion(release, release.newestVersion(), version -> {}, message -> {});
   }
 
-  public Release getRelease() {
+  public ReleaseInfo getRelease() {
     return release;
   }
 

@@ -33,10 +33,10 @@ public record PlacementSettings(
    *     itself. 24 is twice the rate of a typical server's replicas together.
    * @param minDominantRate a shard with fewer commits a second is never dominant
    * @param minGain the fraction by which an action must lower the load that its shard meets
-   * @param minSettlingGain replaces {@code minGain} for a transfer while a server is settling. It
-   *     must be below one leadership's share of a server's load.
-   * @param settlingMs how long a server is settling after it gained or lost a leadership, and the
-   *     time constant of the averages that actions depend on
+   * @param minCooldownGain replaces {@code minGain} for a transfer while a server is in its
+   *     cooldown. It must be below one leadership's share of a server's load.
+   * @param cooldownMs how long a server is in its cooldown after it gained or lost a leadership,
+   *     and the time constant of the averages that actions depend on
    * @param outlierFactor a replica moves only if its sender or receiver differs from the zone's
    *     median by this factor
    * @param transferSharePerSecond the share of all leaderships that may be transferred each second
@@ -49,8 +49,8 @@ public record PlacementSettings(
       double dominantRateFactor,
       double minDominantRate,
       double minGain,
-      double minSettlingGain,
-      long settlingMs,
+      double minCooldownGain,
+      long cooldownMs,
       double outlierFactor,
       double transferSharePerSecond) {
     public static final Balance DEFAULT =

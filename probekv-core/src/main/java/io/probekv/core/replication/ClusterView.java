@@ -1,15 +1,12 @@
 package io.probekv.core.replication;
 
-import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ShardInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What replicas read from this server's cluster map. The defaults describe an empty map. */
 public interface ClusterView {
-  /**
-   * Returns the members of {@code groupId} that are known from outside its log.
-   */
+  /** Returns the members of {@code groupId} that are known from outside its log. */
   default List<Integer> listKnownMembers(int groupId) {
     return List.of();
   }

@@ -1,9 +1,6 @@
 package io.probekv.core.replication;
 
 import io.probekv.protocol.cluster.Membership;
-import io.probekv.protocol.cluster.ShardInfo;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Observes one loop's replicas. Calls come at the end of a turn, so they may use the {@code

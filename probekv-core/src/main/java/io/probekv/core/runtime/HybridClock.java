@@ -7,7 +7,10 @@ import java.util.function.LongSupplier;
  * timestamp observed.
  */
 public final class HybridClock {
-  /** How far the commit protocol puts a timestamp ahead of the physical time, by a ceiling. */
+  /**
+   * How far the commit protocol puts a timestamp ahead of the physical time, by a maximum read
+   * timestamp.
+   */
   public static final long MAX_LEAD_MICROS = 150_000;
 
   private final LongSupplier getTimeMicros;
@@ -32,7 +35,10 @@ public final class HybridClock {
     return getTimeMicros.getAsLong();
   }
 
-  /** Returns the cluster's time: that of the timestamps, without the lead of a ceiling. */
+  /**
+   * Returns the cluster's time: that of the timestamps, without the lead of a maximum read
+   * timestamp.
+   */
   public long readTimeMicros() {
     return Math.max(getPhysicalMicros(), latest - MAX_LEAD_MICROS);
   }

@@ -71,11 +71,11 @@ public interface Loop {
    * Returns how much longer to wait before asking about a late reply. In a congested cluster every
    * reply is late, and the questions would multiply its traffic. A commit queues about eight times.
    */
-  default long getCongestionAllowanceMs() {
-    return computeCongestionAllowanceMs(getQueueingDelayMicros());
+  default long getTimeoutExtensionMs() {
+    return computeTimeoutExtensionMs(getQueueingDelayMicros());
   }
 
-  static long computeCongestionAllowanceMs(long queueingDelayMicros) {
+  static long computeTimeoutExtensionMs(long queueingDelayMicros) {
     return Math.min(2000, 8 * queueingDelayMicros / 1000);
   }
 
@@ -86,8 +86,7 @@ public interface Loop {
 
   /** Returns how much longer to wait before repeating a question about a late reply. */
   default long getRepairBackoffMs() {
-    return Math.max(
-        getCongestionAllowanceMs(), getRepairBudget().getBackoffMs(getMonotonicMicros()));
+    return Math.max(getTimeoutExtensionMs(), getRepairBudget().getBackoffMs(getMonotonicMicros()));
   }
 
   /** Charges the repair budget with a message, unless it stays on this server. */

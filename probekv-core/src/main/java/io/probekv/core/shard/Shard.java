@@ -101,7 +101,7 @@ public final class Shard implements StateMachine {
 
   /** Returns the highest timestamp at which the applied entries let a client see this shard. */
   public long getMaxLoggedTimestamp() {
-    return Math.max(state.getMaxTimestamp(), state.getCeiling());
+    return Math.max(state.getMaxTimestamp(), state.getMaxReadTimestamp());
   }
 
   public boolean isLeader() {
@@ -231,7 +231,7 @@ public final class Shard implements StateMachine {
 
   @Override
   public void onLeadershipGained() {
-    environment.clock.observeTimestamp(state.getCeiling());
+    environment.clock.observeTimestamp(state.getMaxReadTimestamp());
     recordRejoin();
     state.setLeading(true);
     LeaderContext context = new LeaderContext(id, environment, state, log);

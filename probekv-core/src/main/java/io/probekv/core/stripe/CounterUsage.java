@@ -6,7 +6,7 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.stripe.StripedCounter;
 
 /**
- * The recent use of one counter at its home leader, and the stripes that it justifies. A counter is
+ * The recent use of one counter at its base leader, and the stripes that it justifies. A counter is
  * plain, <em>spread</em> over the few stripes that its rate calls for, or <em>covering</em>: with a
  * stripe on every shard, so that an add brings no participant into its transaction.
  */
@@ -26,7 +26,7 @@ final class CounterUsage {
   private static final int MAX_SATURATING_LOCKS_PER_SECOND = 3;
   private static final int MIN_SATURATING_ADDS_PER_SNAPSHOT = 10;
 
-  // The home value should cover the debits of this long, and this many of the largest.
+  // The base value should cover the debits of this long, and this many of the largest.
   private static final long RESERVE_MS = 2000;
   private static final int RESERVE_DEBIT_COUNT = 4;
 
@@ -43,7 +43,7 @@ final class CounterUsage {
   /** The restripes that were requested since the stripe count last changed. */
   int requestCount;
 
-  /** The stripe count at which the home value was last found to have all epochs. */
+  /** The stripe count at which the base value was last found to have all epochs. */
   int verifiedCount;
 
   private final ReadTokenBucket spreadReadBucket;
@@ -108,11 +108,11 @@ final class CounterUsage {
     return highestFloor != Write.NO_FLOOR;
   }
 
-  /** Returns whether debits like this period's would soon take {@code homeValue} to their floor. */
-  boolean isNearFloor(long homeValue, long nowMs) {
+  /** Returns whether debits like this period's would soon take {@code baseValue} to their floor. */
+  boolean isNearFloor(long baseValue, long nowMs) {
     double reserve =
         Math.max(RESERVE_DEBIT_COUNT * largestDebit, debitSum * RESERVE_MS / getPeriodMs(nowMs));
-    return (double) homeValue - highestFloor < reserve;
+    return (double) baseValue - highestFloor < reserve;
   }
 
   /** Returns whether the credits of a plain key are too rare to justify a stripe. */
@@ -132,7 +132,7 @@ final class CounterUsage {
     int shardCount = map.shards().size();
     int allShardStripeCount =
         Math.min(settings.maxStripeCount(), computeAllShardStripeCount(shardCount));
-    // Each stripe gets about as many credits as the home key.
+    // Each stripe gets about as many credits as the base key.
     double credits =
         (double) creditCount * (isSettling ? 1 : Math.min(announcedCount + 1, shardCount));
     creditsPerSecond = (creditsPerSecond + credits / seconds) / 2;

@@ -12,11 +12,11 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** A striped counter whose home key and stripes a transaction has all locked and read. */
+/** A striped counter whose base key and stripes a transaction has all locked and read. */
 public record GatheredCounter(long value, List<StripeValue> stripes) {
   /**
    * Appends the writes that give the counter the effect of {@code write}, which must not violate a
-   * condition. An integer goes to the home key and keeps the stripes; anything else closes them.
+   * condition. An integer goes to the base key and keeps the stripes; anything else closes them.
    */
   public void appendWrites(Write write, List<Write> writes) {
     Write result =
@@ -28,7 +28,7 @@ public record GatheredCounter(long value, List<StripeValue> stripes) {
             ? Decimals.parseLong(put.value())
             : OptionalLong.empty();
     boolean keepsStripes =
-        number.isPresent() && StripedCounter.isValidHomeValue(number.getAsLong());
+        number.isPresent() && StripedCounter.isValidBaseValue(number.getAsLong());
     List<Write> stripeWrites = new ArrayList<>();
     List<StripeValue> emptiedStripes = new ArrayList<>();
     for (int i = 0; i < stripes.size(); i++) {

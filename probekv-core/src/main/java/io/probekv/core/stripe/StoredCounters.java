@@ -26,9 +26,9 @@ public final class StoredCounters {
    */
   public static byte[] addDelta(byte @Nullable [] stored, long delta) {
     if (StoredValues.getKind(stored) == ValueKind.STRIPED) {
-      StripedCounter home = decodeStriped(stored);
+      StripedCounter base = decodeStriped(stored);
       StripedCounter sum =
-          new StripedCounter(home.homeValue() + delta, home.stripeCount(), home.epochSums());
+          new StripedCounter(base.baseValue() + delta, base.stripeCount(), base.epochSums());
       return StoredValues.encodeValue(sum.encodeValue(), StoredValues.NO_EXPIRY, sum.getKind());
     }
     long counter =
@@ -47,13 +47,13 @@ public final class StoredCounters {
     if (stripeCount <= getStripeCount(stored) && epochDeltas.isEmpty()) {
       return stored;
     }
-    long homeValue =
+    long baseValue =
         StoredValues.getKind(stored) == ValueKind.STRIPED
-            ? decodeStriped(stored).homeValue()
+            ? decodeStriped(stored).baseValue()
             : Decimals.parseLong(StoredValues.decodeValue(stored)).orElseThrow();
     StripedCounter counter =
         new StripedCounter(
-            homeValue,
+            baseValue,
             Math.max(stripeCount, getStripeCount(stored)),
             getEpochSums(stored).add(epochDeltas));
     return StoredValues.encodeValue(

@@ -21,7 +21,7 @@ import java.util.function.IntPredicate;
  * One coordinator's hints about striped counters, and its choice of a stripe for each add. A wrong
  * hint costs another attempt of a commit, because the shards check every write.
  *
- * <p>A stripe cannot check that its home key still lists it, which fails only if the home shard
+ * <p>A stripe cannot check that its base key still lists it, which fails only if the base shard
  * accepts a loss of data. So a hint is a lease, and such a shard resumes after it has expired.
  */
 public final class StripeHints {
@@ -30,7 +30,7 @@ public final class StripeHints {
   /** The heap of a hint with the longest key that is striped. */
   private static final int MAX_HINT_BYTES = 384;
 
-  // A lease grows with the cluster, so that a home leader's rate of renewals does not.
+  // A lease grows with the cluster, so that a base leader's rate of renewals does not.
   private static final long MIN_LEASE_MS = 2000;
   private static final long LEASE_MS_PER_SERVER = 50;
 
@@ -63,7 +63,7 @@ public final class StripeHints {
     this.isShardResponsive = isShardResponsive;
   }
 
-  /** Returns for how long a coordinator uses stripes after their home leader has confirmed them. */
+  /** Returns for how long a coordinator uses stripes after their base leader has confirmed them. */
   public static long computeLeaseMs(ClusterMap map) {
     return Math.max(MIN_LEASE_MS, LEASE_MS_PER_SERVER * map.servers().size());
   }
@@ -94,7 +94,7 @@ public final class StripeHints {
     }
   }
 
-  /** Forgets the stripes of the home key {@code key}. */
+  /** Forgets the stripes of the base key {@code key}. */
   public void removeHint(Key key) {
     if (!hintsByKey.isEmpty()) {
       hintsByKey.remove(key);
@@ -104,15 +104,15 @@ public final class StripeHints {
   /** Returns whether {@code operation} needs the whole value of a counter that may be striped. */
   public boolean needsAllStripes(Operation operation) {
     return !hintsByKey.isEmpty()
-        && !(operation instanceof Write.Add add && StripedCounter.canAddToHome(add))
+        && !(operation instanceof Write.Add add && StripedCounter.canAddToBase(add))
         && hintsByKey.containsKey(operation.key());
   }
 
   /**
    * Returns {@code writes} with each credit of a striped counter moved to a stripe, if possible on
-   * a shard that takes part anyway. Those to {@code homeKeys} stay at home.
+   * a shard that takes part anyway. Those to {@code baseKeys} stay on the base key.
    */
-  public List<Write> routeAdds(List<Write> writes, Set<Key> homeKeys) {
+  public List<Write> routeAdds(List<Write> writes, Set<Key> baseKeys) {
     if (hintsByKey.isEmpty()) {
       return writes;
     }
@@ -122,7 +122,7 @@ public final class StripeHints {
       if (write instanceof Write.Add add
           && StripedCounter.canAddToStripe(add)
           && useLease(add.key())
-          && !homeKeys.contains(add.key())) {
+          && !baseKeys.contains(add.key())) {
         movableAdds.add(add);
       } else {
         routed.add(write);

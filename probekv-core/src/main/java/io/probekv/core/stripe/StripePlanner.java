@@ -19,7 +19,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides the stripe count of each counter whose home key a shard leader has, keeps its home value
+ * Decides the stripe count of each counter whose base key a shard leader has, keeps its base value
  * above its debits, and tells the coordinators. This server's coordinator runs the transactions.
  *
  * <p>Coordinators are told of a stripe after its creation, and of its withdrawal one period before
@@ -51,7 +51,7 @@ public final class StripePlanner {
   private final StripeSettings settings;
   private final Map<Key, Integer> stripeCounts;
   private final ToIntFunction<Key> countLeasableStripes;
-  private final Function<Key, OptionalLong> readHomeValue;
+  private final Function<Key, OptionalLong> readBaseValue;
   private final Function<Key, @Nullable StripedCounter> findCounter;
   private final BooleanSupplier canMerge;
   private final Map<Key, CounterUsage> usageByKey = new FilteredKeyMap<>();
@@ -62,8 +62,8 @@ public final class StripePlanner {
    * Creates the planner of a shard. {@code stripeCounts} is a view of its committed striped keys.
    *
    * @param countLeasableStripes returns the number of stripes that no prepared write removes
-   * @param readHomeValue returns a counter's value without its stripes, if that is cached
-   * @param findCounter returns a striped key's home value, or null until that is cached
+   * @param readBaseValue returns a counter's value without its stripes, if that is cached
+   * @param findCounter returns a striped key's base value, or null until that is cached
    * @param canMerge returns false while a voter is behind, when no new stripe can be confirmed
    */
   public StripePlanner(
@@ -72,7 +72,7 @@ public final class StripePlanner {
       StripeSettings settings,
       Map<Key, Integer> stripeCounts,
       ToIntFunction<Key> countLeasableStripes,
-      Function<Key, OptionalLong> readHomeValue,
+      Function<Key, OptionalLong> readBaseValue,
       Function<Key, @Nullable StripedCounter> findCounter,
       BooleanSupplier canMerge) {
     this.loop = loop;
@@ -80,7 +80,7 @@ public final class StripePlanner {
     this.settings = settings;
     this.stripeCounts = stripeCounts;
     this.countLeasableStripes = countLeasableStripes;
-    this.readHomeValue = readHomeValue;
+    this.readBaseValue = readBaseValue;
     this.findCounter = findCounter;
     this.canMerge = canMerge;
     reviewInterval = new Interval(settings.periodMs());
@@ -161,9 +161,9 @@ public final class StripePlanner {
   private boolean reviewCounter(Key key, CounterUsage usage) {
     long nowMs = loop.getMonotonicMs();
     int stripeCount = stripeCounts.getOrDefault(key, 0);
-    OptionalLong homeValue = usage.hasFloor() ? readHomeValue.apply(key) : OptionalLong.empty();
+    OptionalLong baseValue = usage.hasFloor() ? readBaseValue.apply(key) : OptionalLong.empty();
     boolean isBaseValueNearFloor =
-        homeValue.isPresent() && usage.isNearFloor(homeValue.getAsLong(), nowMs);
+        baseValue.isPresent() && usage.isNearFloor(baseValue.getAsLong(), nowMs);
     if (isBaseValueNearFloor) {
       // Funding visits the stripes like a read. So a counter that stays near its floor is plain.
       usage.recordLock();

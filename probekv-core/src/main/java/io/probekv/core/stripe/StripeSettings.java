@@ -8,7 +8,7 @@ import io.probekv.protocol.Key;
  * on reads is twice as high for a counter that is already striped. See
  * journal/decisions/striped-counters.md.
  *
- * @param periodMs how often a home leader reviews its counters
+ * @param periodMs how often a base leader reviews its counters
  * @param maxStripeCount 0 disables striping, and merges the existing stripes
  * @param minAddsPerSecond the least rate for which a counter is reviewed
  * @param addsPerSecondPerStripe the rate of one part from which a counter gets more stripes. It

@@ -12,7 +12,6 @@ import io.probekv.core.txn.read.ScanRead;
 import io.probekv.core.txn.read.SnapshotRead;
 import io.probekv.core.txn.state.PendingRequest;
 import io.probekv.protocol.ErrorCode;
-import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.LockMode;
@@ -42,8 +41,8 @@ public final class ClientSession extends Session {
       OperationDigest operationDigest,
       ReplySink connection,
       ClientOrigin origin,
-      boolean accessesStripes) {
-    super(table, connection, origin, accessesStripes);
+      boolean isInternal) {
+    super(table, connection, origin, isInternal);
     this.localShards = localShards;
     this.operationDigest = operationDigest;
   }
@@ -73,7 +72,7 @@ public final class ClientSession extends Session {
       if (transaction != null) {
         new SnapshotRead(
                 transaction, requestId, get.keys(), (read, reply) -> transaction.end(reply))
-            .start(accessesStripes() ? null : Limits.checkKeys(get.keys()));
+            .start(isInternal() ? null : Limits.checkKeys(get.keys()));
       }
     } else if (request instanceof TxnRequest.Scan scan) {
       startScan(requestId, scan, null, sink);
@@ -158,7 +157,7 @@ public final class ClientSession extends Session {
                 read.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED,
                 transaction.getOptions().readsUncommitted(),
                 (request, values) -> completeLockingRead(transaction, request, values));
-    operation.start(accessesStripes() ? null : RequestChecks.checkRead(transaction, read));
+    operation.start(isInternal() ? null : RequestChecks.checkRead(transaction, read));
   }
 
   /**
@@ -214,7 +213,7 @@ public final class ClientSession extends Session {
     Transaction transaction = resolveTransaction(requestId, commit.handle(), commit.begin(), sink);
     if (transaction != null && adoptGrants(transaction, requestId, commit)) {
       new CommitSequence(transaction, requestId, commit, deadlineTimestamp)
-          .start(accessesStripes() ? null : RequestChecks.checkCommit(transaction, commit));
+          .start(isInternal() ? null : RequestChecks.checkCommit(transaction, commit));
     }
   }
 

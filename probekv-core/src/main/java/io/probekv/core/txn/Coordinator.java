@@ -89,9 +89,8 @@ public final class Coordinator {
     return createSession(sink, origin, false);
   }
 
-  private ClientSession createSession(
-      ReplySink sink, ClientOrigin origin, boolean accessesStripes) {
-    return new ClientSession(table, localShards, operationDigest, sink, origin, accessesStripes);
+  private ClientSession createSession(ReplySink sink, ClientOrigin origin, boolean isInternal) {
+    return new ClientSession(table, localShards, operationDigest, sink, origin, isInternal);
   }
 
   public List<TransactionReport> listOldestTransactions(int limit) {
@@ -137,7 +136,11 @@ public final class Coordinator {
    * finish.
    */
   public void startDraining(FailureReason reason, String description) {
-    table.startDraining(Reply.Failure.of(ErrorCode.UNAVAILABLE, reason, "server " + context.loop().getServerId() + " " + description));
+    table.startDraining(
+        Reply.Failure.of(
+            ErrorCode.UNAVAILABLE,
+            reason,
+            "server " + context.loop().getServerId() + " " + description));
   }
 
   public void handleMessage(int senderId, CoordinatorMessage message) {

@@ -2,7 +2,7 @@ package io.probekv.protocol.client;
 
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.Resumption;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.feed.FeedRequest;
@@ -34,9 +34,9 @@ public sealed interface ClusterRequest extends Request {
    * ClusterReply.Joined}.
    */
   @Tag(40)
-  record Join(String zone, String address, Release release) implements ClusterRequest {
+  record Join(String zone, String address, ReleaseInfo release) implements ClusterRequest {
     public Join(String zone, String address) {
-      this(zone, address, Release.getCurrent());
+      this(zone, address, ReleaseInfo.getCurrent());
     }
   }
 

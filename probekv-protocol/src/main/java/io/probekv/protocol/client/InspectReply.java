@@ -4,7 +4,7 @@ import io.probekv.protocol.ContentionReport;
 import io.probekv.protocol.DeadlockReport;
 import io.probekv.protocol.LockReport;
 import io.probekv.protocol.TransactionReport;
-import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ShardSize;
 import io.probekv.protocol.cluster.ShardStats;
@@ -40,7 +40,7 @@ public sealed interface InspectReply extends Reply {
 
   /** A server's binary, and the cluster version that it has saved, or 0 before it has joined. */
   @Tag(80)
-  record Version(Release release, int clusterVersion) implements InspectReply {}
+  record Version(ReleaseInfo release, int clusterVersion) implements InspectReply {}
 
   /** Locks on the shards that the server leads, most waiters first. */
   @Tag(65)

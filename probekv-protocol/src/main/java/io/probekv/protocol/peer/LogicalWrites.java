@@ -15,7 +15,7 @@ import java.util.function.Predicate;
  * How a client's writes differ from the physical writes of a prepare, for the change feed. An add
  * that only went to a stripe needs no entry.
  *
- * @param hiddenKeys the home keys whose physical writes, to any stripe, are not the client's
+ * @param hiddenKeys the base keys whose physical writes, to any stripe, are not the client's
  * @param addedWrites the client's writes that no visible physical write represents
  */
 public record LogicalWrites(List<Key> hiddenKeys, List<Write> addedWrites) {
@@ -36,7 +36,7 @@ public record LogicalWrites(List<Key> hiddenKeys, List<Write> addedWrites) {
     Map<Key, List<Write>> unmatchedWrites = new LinkedHashMap<>();
     for (Write write : physicalWrites) {
       unmatchedWrites
-          .computeIfAbsent(write.key().getHomeKey(), unused -> new ArrayList<>(1))
+          .computeIfAbsent(write.key().getBaseKey(), unused -> new ArrayList<>(1))
           .add(write);
     }
     List<Write> addedWrites = new ArrayList<>();
@@ -64,7 +64,7 @@ public record LogicalWrites(List<Key> hiddenKeys, List<Write> addedWrites) {
     Set<Key> hidden = hiddenKeys.isEmpty() ? Set.of() : new HashSet<>(hiddenKeys);
     List<Write> writes = new ArrayList<>(physicalWrites.size() + addedWrites.size());
     for (Write write : physicalWrites) {
-      if (hidden.isEmpty() || !hidden.contains(write.key().getHomeKey())) {
+      if (hidden.isEmpty() || !hidden.contains(write.key().getBaseKey())) {
         writes.add(write);
       }
     }
@@ -72,7 +72,7 @@ public record LogicalWrites(List<Key> hiddenKeys, List<Write> addedWrites) {
     writes.replaceAll(
         write ->
             write instanceof Write.Add add
-                ? new Write.Add(add.key().getHomeKey(), add.delta(), Write.NO_FLOOR)
+                ? new Write.Add(add.key().getBaseKey(), add.delta(), Write.NO_FLOOR)
                 : write);
     return writes;
   }

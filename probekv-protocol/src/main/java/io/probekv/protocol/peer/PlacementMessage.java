@@ -4,7 +4,7 @@ import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.MapDelta;
-import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.cluster.SlowServer;
@@ -55,13 +55,14 @@ public sealed interface PlacementMessage extends PeerMessage {
    * The state of a group according to its leader.
    *
    * @param currentVoters the voters that respond and have caught up, including the leader
-   * @param silentLearners the learners that have stopped answering the leader
+   * @param unresponsiveLearnerIds the learners that have stopped answering the leader
    */
   record GroupReport(
       ShardInfo group,
       long commitsPerSecond,
       List<Integer> currentVoters,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) List<Integer> silentLearners) {}
+      @Since(value = ClusterVersions.SECOND, ignorable = true)
+          List<Integer> unresponsiveLearnerIds) {}
 
   /**
    * How long {@code serverId} took to confirm appends as durable.
@@ -163,7 +164,7 @@ public sealed interface PlacementMessage extends PeerMessage {
 
   /** The answer to a {@link FetchRelease}. */
   @Tag(175)
-  record RunningRelease(@Fixed long pollId, Release release) implements PlacementMessage {}
+  record RunningRelease(@Fixed long pollId, ReleaseInfo release) implements PlacementMessage {}
 
   /**
    * The sender's cluster time or, unless that {@code isSet}, its wall clock.

@@ -35,7 +35,7 @@ public sealed interface StripeMessage {
 
   /**
    * Asks for a transaction that changes the stripe count of {@code key}, or with equal counts moves
-   * the stripes' values to the home key. {@code currentCount} may be stale.
+   * the stripes' values to the base key. {@code currentCount} may be stale.
    *
    * @param movesAllCredits whether that move locks the counter, and empties every stripe
    */

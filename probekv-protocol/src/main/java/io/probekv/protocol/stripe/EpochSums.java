@@ -52,7 +52,7 @@ public final class EpochSums {
         getBytes());
   }
 
-  /** Returns one side of a move from stripes to their home value. The sums total {@code amount}. */
+  /** Returns one side of a move from stripes to their base value. The sums total {@code amount}. */
   public Write.AddEpochSums createMove(Key key, long amount) {
     return toWrite(new Write.AddStripes(key, 0, 0, key.isStripe() ? -amount : amount, 0));
   }

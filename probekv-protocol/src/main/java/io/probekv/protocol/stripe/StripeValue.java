@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The value of one stripe of a {@link StripedCounter}. It is stored as a decimal while it has only
- * a {@code creditSum}, and otherwise in the layout of a home value without stripes.
+ * a {@code creditSum}, and otherwise in the layout of a base value without stripes.
  *
  * <p>A credit belongs to the loss epoch in which the stripe's shard prepared it. No later loss can
- * therefore make the total of an epoch count other credits than those that the home value took.
+ * therefore make the total of an epoch count other credits than those that the base value took.
  *
  * @param creditSum the unmoved credits of epoch 0, or of any epoch while {@code epochSums} is empty
  * @param isClosed whether the stripe refuses credits, as a missing or merged one does
@@ -35,8 +35,8 @@ public record StripeValue(long creditSum, boolean isClosed, EpochSums epochSums)
       return new StripeValue(decimal.getAsLong(), false, EpochSums.EMPTY);
     }
     StripedCounter stored = StripedCounter.decodeValue(value);
-    boolean isClosed = stored.homeValue() == CLOSED_MARKER;
-    return new StripeValue(isClosed ? 0 : stored.homeValue(), isClosed, stored.epochSums());
+    boolean isClosed = stored.baseValue() == CLOSED_MARKER;
+    return new StripeValue(isClosed ? 0 : stored.baseValue(), isClosed, stored.epochSums());
   }
 
   /** Returns whether the stripe tells the credits of different loss epochs apart. */
@@ -71,7 +71,7 @@ public record StripeValue(long creditSum, boolean isClosed, EpochSums epochSums)
   /**
    * Returns this stripe after a move of all its credits.
    *
-   * @param closesStripe whether the home value stops listing the stripe
+   * @param closesStripe whether the base value stops listing the stripe
    */
   public StripeValue moveCredits(int stripeIndex, boolean closesStripe) {
     EpochSums totals = computeTotals(stripeIndex);

@@ -11,26 +11,26 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The value of kind {@link ValueKind#STRIPED} under a counter's home key. The counter is {@code
- * homeValue} plus the stripes 1 to {@code stripeCount}; see {@link Key#getStripe}.
+ * The value of kind {@link ValueKind#STRIPED} under a counter's base key. The counter is {@code
+ * baseValue} plus the stripes 1 to {@code stripeCount}; see {@link Key#getStripe}.
  *
  * <p>Two invariants make it behave like a plain key:
  *
  * <ol>
- *   <li>A stripe is open exactly when its home value lists it. One transaction changes both.
- *   <li>A stripe is between 0 and {@link Write.AddStripes#MAX_STRIPE_VALUE}. So {@code homeValue}
+ *   <li>A stripe is open exactly when its base value lists it. One transaction changes both.
+ *   <li>A stripe is between 0 and {@link Write.AddStripes#MAX_STRIPE_VALUE}. So {@code baseValue}
  *       is a lower bound of the counter, and the sum cannot overflow.
  * </ol>
  *
  * @param epochSums how much of each listed stripe's {@link StripeValue#computeTotals} {@code
- *     homeValue} accounts for
+ *     baseValue} accounts for
  */
-public record StripedCounter(long homeValue, int stripeCount, EpochSums epochSums) {
+public record StripedCounter(long baseValue, int stripeCount, EpochSums epochSums) {
   /**
-   * Bounds a home value to which adds still commute. Pending adds take it further, by at most 2^61
+   * Bounds a base value to which adds still commute. Pending adds take it further, by at most 2^61
    * if there are fewer than 2^25.
    */
-  public static final long MAX_HOME_MAGNITUDE = 1L << 60;
+  public static final long MAX_BASE_MAGNITUDE = 1L << 60;
 
   /** A larger add must lock all stripes first. */
   public static final long MAX_DELTA_MAGNITUDE = 1L << 36;
@@ -40,14 +40,14 @@ public record StripedCounter(long homeValue, int stripeCount, EpochSums epochSum
   /** Is set in the stored {@code stripeCount} if 8 reserved bytes and {@code epochSums} follow. */
   private static final int EPOCH_SUMS_FLAG = 1 << 15;
 
-  public StripedCounter(long homeValue, int stripeCount) {
-    this(homeValue, stripeCount, EpochSums.EMPTY);
+  public StripedCounter(long baseValue, int stripeCount) {
+    this(baseValue, stripeCount, EpochSums.EMPTY);
   }
 
   /** Returns a counter that accounts for all credits of {@code emptiedStripes}. */
-  public static StripedCounter of(long homeValue, List<StripeValue> emptiedStripes) {
+  public static StripedCounter of(long baseValue, List<StripeValue> emptiedStripes) {
     return new StripedCounter(
-        homeValue,
+        baseValue,
         emptiedStripes.size(),
         EpochSums.addAll(emptiedStripes.stream().map(StripeValue::epochSums).toList()));
   }
@@ -67,7 +67,7 @@ public record StripedCounter(long homeValue, int stripeCount, EpochSums epochSum
     ByteBuffer buffer =
         ByteBuffer.allocate(
                 ENCODED_BYTES + (hasSums ? Long.BYTES + epochSums.getBytes().length : 0))
-            .putLong(homeValue)
+            .putLong(baseValue)
             .putShort((short) (stripeCount | (hasSums ? EPOCH_SUMS_FLAG : 0)));
     return (hasSums ? buffer.putLong(0).put(epochSums.getBytes()) : buffer).array();
   }
@@ -80,7 +80,7 @@ public record StripedCounter(long homeValue, int stripeCount, EpochSums epochSum
   /**
    * Decodes the listed stripe {@code stripeIndex}. If only this counter has its epochs, its shard
    * has lost the move that began them, and perhaps earlier ones of cluster version 1. All its
-   * credits are then at home. See journal/bugs/moves-without-epochs.md.
+   * credits are then in the base value. See journal/bugs/moves-without-epochs.md.
    */
   public StripeValue decodeStripe(int stripeIndex, byte @Nullable [] value) {
     StripeValue stripe = StripeValue.decodeValue(value);
@@ -94,24 +94,26 @@ public record StripedCounter(long homeValue, int stripeCount, EpochSums epochSum
    * shards have lost its move. See journal/bugs/stripe-loss-counts-credits-twice.md.
    */
   public long computeValue(List<StripeValue> stripes) {
-    return mergeStripes(stripes).homeValue;
+    return mergeStripes(stripes).baseValue;
   }
 
-  /** Returns this counter without its {@code lastStripes}, and with their credits at home. */
+  /**
+   * Returns this counter without its {@code lastStripes}, and with their credits in the base value.
+   */
   public StripedCounter mergeStripes(List<StripeValue> lastStripes) {
     int remainingCount = stripeCount - lastStripes.size();
     List<EpochSums> totals = new ArrayList<>(lastStripes.size());
     for (int i = 0; i < lastStripes.size(); i++) {
       totals.add(lastStripes.get(i).computeTotals(remainingCount + 1 + i));
     }
-    long value = homeValue + EpochSums.addAll(totals).computeExcess(epochSums);
+    long value = baseValue + EpochSums.addAll(totals).computeExcess(epochSums);
     return new StripedCounter(value, remainingCount, epochSums.limitStripes(remainingCount));
   }
 
   /** Returns the write that stores this counter, which is a plain one if it has no stripes. */
   public Write.Put toWrite(Key key) {
     return stripeCount == 0
-        ? new Write.Put(key, Decimals.formatLong(homeValue), 0)
+        ? new Write.Put(key, Decimals.formatLong(baseValue), 0)
         : new Write.Put(key, encodeValue(), 0, getKind());
   }
 
@@ -120,12 +122,12 @@ public record StripedCounter(long homeValue, int stripeCount, EpochSums epochSum
     return epochSums.isEmpty() ? ValueKind.STRIPED : ValueKind.STRIPED_WITH_EPOCHS;
   }
 
-  public static boolean isValidHomeValue(long value) {
-    return value >= -MAX_HOME_MAGNITUDE && value <= MAX_HOME_MAGNITUDE;
+  public static boolean isValidBaseValue(long value) {
+    return value >= -MAX_BASE_MAGNITUDE && value <= MAX_BASE_MAGNITUDE;
   }
 
-  /** Returns whether {@code add} may apply to the home value without a lock on the stripes. */
-  public static boolean canAddToHome(Write.Add add) {
+  /** Returns whether {@code add} may apply to the base value without a lock on the stripes. */
+  public static boolean canAddToBase(Write.Add add) {
     return isValidDelta(add.delta());
   }
 
@@ -135,6 +137,6 @@ public record StripedCounter(long homeValue, int stripeCount, EpochSums epochSum
 
   /** Returns whether {@code add} may apply to any one stripe. */
   public static boolean canAddToStripe(Write.Add add) {
-    return add.floor() == Write.NO_FLOOR && add.delta() >= 0 && canAddToHome(add);
+    return add.floor() == Write.NO_FLOOR && add.delta() >= 0 && canAddToBase(add);
   }
 }

@@ -4,7 +4,7 @@ import io.probekv.protocol.Key;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The home key of a {@link StripedCounter}, and its number of stripes. */
+/** The base key of a {@link StripedCounter}, and its number of stripes. */
 public record StripedKey(Key key, int stripeCount) {
   public List<Key> listStripes() {
     return IntStream.rangeClosed(1, stripeCount).mapToObj(key::getStripe).toList();

@@ -17,7 +17,7 @@ class LogicalWritesTest {
   }
 
   @Test
-  void addToStripeIsAddToHomeKey() {
+  void addToStripeIsAddToBaseKey() {
     List<Write> physical = List.of(OTHER, createAdd(COUNTER.getStripe(3), 5));
     LogicalWrites logical =
         LogicalWrites.compareWrites(List.of(OTHER, new Write.Add(COUNTER, 5, 0)), physical);
@@ -40,13 +40,13 @@ class LogicalWritesTest {
   @Test
   void expandedWriteAppearsOnOneParticipantOnly() {
     Write debit = createAdd(COUNTER, -7);
-    Write home = new StripedCounter(3, 2).toWrite(COUNTER);
+    Write base = new StripedCounter(3, 2).toWrite(COUNTER);
     Write stripe = createAdd(COUNTER.getStripe(1), -2);
     LogicalWrites logical =
-        LogicalWrites.compareWrites(List.of(debit, OTHER), List.of(home, stripe, OTHER));
+        LogicalWrites.compareWrites(List.of(debit, OTHER), List.of(base, stripe, OTHER));
 
     assertThat(logical.translateWrites(List.of(stripe))).containsExactly(debit);
-    assertThat(logical.filterAddedWrites(write -> false).translateWrites(List.of(home, OTHER)))
+    assertThat(logical.filterAddedWrites(write -> false).translateWrites(List.of(base, OTHER)))
         .containsExactly(OTHER);
   }
 

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 /**
  * Runs every short sequence of credits, moves, puts, deletes, merges and losses on a counter with
  * up to two stripes. A loss returns one shard to any earlier state. The oracle knows each credit by
- * its bit in a mask, and counts it once if the home value took it or a listed stripe has it.
+ * its bit in a mask, and counts it once if the base value took it or a listed stripe has it.
  */
 final class StripeRollbackTest {
   private static final int STEP_COUNT = 6;
@@ -20,18 +20,18 @@ final class StripeRollbackTest {
   private static final int MAX_STRIPE_COUNT = 2;
   private static final Key KEY = Key.of("counter");
 
-  private record Home(StripedCounter value, long expectedValue, int takenMask, Home previous) {}
+  private record Base(StripedCounter value, long expectedValue, int takenMask, Base previous) {}
 
   /**
-   * {@code epochMask} has the credits of the current epoch. Funding takes the oldest that home
-   * lacks.
+   * {@code epochMask} has the credits of the current epoch. Funding takes the oldest that the base
+   * value lacks.
    */
   private record Stripe(StripeValue value, int creditMask, int epochMask, Stripe previous) {}
 
-  private record State(Home home, List<Stripe> stripes, List<Integer> epochs, int lossCount) {
-    State withHome(StripedCounter value, long expectedValue, int takenMask) {
+  private record State(Base base, List<Stripe> stripes, List<Integer> epochs, int lossCount) {
+    State withBase(StripedCounter value, long expectedValue, int takenMask) {
       return new State(
-          new Home(value, expectedValue, home.takenMask | takenMask, home),
+          new Base(value, expectedValue, base.takenMask | takenMask, base),
           stripes,
           epochs,
           lossCount);
@@ -42,7 +42,7 @@ final class StripeRollbackTest {
           StripeValue.decodeValue(
               value.toWrite(KEY.getStripe(index)) instanceof Write.Put put ? put.value() : null);
       Stripe stripe = new Stripe(stored, creditMask, epochMask, getStripe(index));
-      return new State(home, replaceElement(stripes, index, stripe), epochs, lossCount);
+      return new State(base, replaceElement(stripes, index, stripe), epochs, lossCount);
     }
 
     State emptyStripe(int index, boolean closesStripe) {
@@ -63,7 +63,7 @@ final class StripeRollbackTest {
     }
 
     int getListedMask() {
-      return IntStream.rangeClosed(1, home.value.stripeCount())
+      return IntStream.rangeClosed(1, base.value.stripeCount())
           .map(index -> getStripe(index).creditMask)
           .sum();
     }
@@ -75,7 +75,7 @@ final class StripeRollbackTest {
   @Test
   void counterHasEachSurvivingCreditOnce() {
     Stripe missing = new Stripe(StripeValue.decodeValue(null), 0, 0, null);
-    Home plain = new Home(new StripedCounter(0, 0), 0, 0, null);
+    Base plain = new Base(new StripedCounter(0, 0), 0, 0, null);
 
     checkState(
         "start",
@@ -87,11 +87,11 @@ final class StripeRollbackTest {
   private void checkState(String step, State state) {
     stateCount++;
     steps.add(step);
-    Home home = state.home;
-    int stripeCount = home.value.stripeCount();
-    long value = home.value.computeValue(state.listValues(1, stripeCount));
-    if (value != home.expectedValue + Integer.bitCount(state.getListedMask() & ~home.takenMask)
-        || home.value.homeValue() != home.expectedValue) {
+    Base base = state.base;
+    int stripeCount = base.value.stripeCount();
+    long value = base.value.computeValue(state.listValues(1, stripeCount));
+    if (value != base.expectedValue + Integer.bitCount(state.getListedMask() & ~base.takenMask)
+        || base.value.baseValue() != base.expectedValue) {
       throw new AssertionError(steps + " leave the value " + value + " in " + state);
     }
     if (steps.size() <= STEP_COUNT) {
@@ -128,18 +128,18 @@ final class StripeRollbackTest {
             stripe.creditMask | creditBit,
             stripe.epochMask | creditBit));
     if (stripe.value.getUnmovedSum(epoch) > 0) {
-      int movedBit = Integer.lowestOneBit(stripe.epochMask & ~state.home.takenMask);
+      int movedBit = Integer.lowestOneBit(stripe.epochMask & ~state.base.takenMask);
       EpochSums sums = EpochSums.of(index, epoch, 1);
       StripeValue moved = applyAdd(stripe.value, sums.createMove(key, 1), epoch);
-      StripedCounter home = state.home.value;
+      StripedCounter base = state.base.value;
       checkState(
           "fund " + index,
           state
               .withStripe(index, moved, stripe.creditMask, stripe.epochMask)
-              .withHome(
+              .withBase(
                   new StripedCounter(
-                      home.homeValue() + 1, home.stripeCount(), home.epochSums().add(sums)),
-                  state.home.expectedValue + Integer.bitCount(movedBit),
+                      base.baseValue() + 1, base.stripeCount(), base.epochSums().add(sums)),
+                  state.base.expectedValue + Integer.bitCount(movedBit),
                   movedBit));
     }
   }
@@ -152,23 +152,23 @@ final class StripeRollbackTest {
       closed = closed.emptyStripe(index, true);
     }
     StripedCounter put = StripedCounter.of(0, emptied.listValues(1, stripeCount));
-    checkState("put", emptied.withHome(put, 0, state.getListedMask()));
-    checkState("delete", closed.withHome(new StripedCounter(0, 0), 0, state.getListedMask()));
+    checkState("put", emptied.withBase(put, 0, state.getListedMask()));
+    checkState("delete", closed.withBase(new StripedCounter(0, 0), 0, state.getListedMask()));
     int mergedMask = state.getStripe(stripeCount).creditMask;
     checkState(
         "merge",
         state
             .emptyStripe(stripeCount, true)
-            .withHome(
-                state.home.value.mergeStripes(state.listValues(stripeCount, stripeCount)),
-                state.home.expectedValue + Integer.bitCount(mergedMask & ~state.home.takenMask),
+            .withBase(
+                state.base.value.mergeStripes(state.listValues(stripeCount, stripeCount)),
+                state.base.expectedValue + Integer.bitCount(mergedMask & ~state.base.takenMask),
                 mergedMask));
   }
 
   private void checkLosses(State state) {
     int lossCount = state.lossCount + 1;
-    for (Home home = state.home.previous; home != null; home = home.previous) {
-      checkState("lose home", new State(home, state.stripes, state.epochs, lossCount));
+    for (Base base = state.base.previous; base != null; base = base.previous) {
+      checkState("lose base shard", new State(base, state.stripes, state.epochs, lossCount));
     }
     for (int index = 1; index <= MAX_STRIPE_COUNT; index++) {
       List<Integer> epochs = replaceElement(state.epochs, index, state.epochs.get(index - 1) + 1);
@@ -177,19 +177,19 @@ final class StripeRollbackTest {
         checkState(
             "lose " + index,
             new State(
-                state.home, replaceElement(state.stripes, index, survivor), epochs, lossCount));
+                state.base, replaceElement(state.stripes, index, survivor), epochs, lossCount));
       }
     }
   }
 
   private static State openStripe(State state) {
-    StripedCounter home = state.home.value;
-    int index = home.stripeCount() + 1;
+    StripedCounter base = state.base.value;
+    int index = base.stripeCount() + 1;
     State opened = state.emptyStripe(index, false);
-    EpochSums sums = home.epochSums().add(opened.getStripe(index).value.epochSums());
-    return opened.withHome(
-        new StripedCounter(home.homeValue(), index, sums),
-        state.home.expectedValue,
+    EpochSums sums = base.epochSums().add(opened.getStripe(index).value.epochSums());
+    return opened.withBase(
+        new StripedCounter(base.baseValue(), index, sums),
+        state.base.expectedValue,
         state.getStripe(index).creditMask);
   }
 

@@ -11,7 +11,7 @@ import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.storage.DataDirectory;
@@ -138,7 +138,7 @@ public final class Bootstrapper implements AutoCloseable {
   public @Nullable Reply handleRequest(Request request) {
     if (request instanceof InspectRequest.GetVersion) {
       return new InspectReply.Version(
-          Release.getCurrent(), isAssigned() ? getLatestFile().clusterVersion() : 0);
+          ReleaseInfo.getCurrent(), isAssigned() ? getLatestFile().clusterVersion() : 0);
     }
     if (request instanceof ClusterRequest.Initialize initialize) {
       String conflict = membership.isDone() ? null : findConflict(initialize);
@@ -174,7 +174,7 @@ public final class Bootstrapper implements AutoCloseable {
     }
     return conflict != null
         ? conflict
-        : Release.getCurrent().checkVersion(initialize.clusterVersion());
+        : ReleaseInfo.getCurrent().checkVersion(initialize.clusterVersion());
   }
 
   private boolean isAssigned() {

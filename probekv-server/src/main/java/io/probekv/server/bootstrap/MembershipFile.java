@@ -6,7 +6,7 @@ import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
@@ -63,7 +63,7 @@ record MembershipFile(int clusterVersion, ServerInfo server, ClusterMap map, Boo
   MembershipFile requireSupportedVersion(Path dataDirectory, JoinSettings settings)
       throws IOException {
     int version =
-        clusterVersion < Release.getCurrent().oldestVersion()
+        clusterVersion < ReleaseInfo.getCurrent().oldestVersion()
             ? chooseLaterVersion(dataDirectory, settings)
             : clusterVersion;
     checkVersion(dataDirectory, version);
@@ -118,7 +118,7 @@ record MembershipFile(int clusterVersion, ServerInfo server, ClusterMap map, Boo
   }
 
   private static void checkVersion(Path dataDirectory, int version) throws IOException {
-    String versionError = Release.getCurrent().checkVersion(version);
+    String versionError = ReleaseInfo.getCurrent().checkVersion(version);
     if (versionError != null) {
       throw new IOException("cannot open " + dataDirectory + ": " + versionError);
     }
@@ -167,7 +167,7 @@ record MembershipFile(int clusterVersion, ServerInfo server, ClusterMap map, Boo
       return null;
     }
     int clusterVersion = header.getInt(0);
-    if (clusterVersion > Release.getCurrent().newestVersion()) {
+    if (clusterVersion > ReleaseInfo.getCurrent().newestVersion()) {
       checkVersion(path.resolveSibling(""), clusterVersion);
     }
     Body body = CODEC.decode(Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length));

@@ -9,7 +9,7 @@ import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.server.storage.ServerIdentity;
 import io.probekv.transport.ClusterDiscovery;
@@ -91,7 +91,7 @@ final class SeedPoller {
         connection
             .call(new InspectRequest.GetVersion(), InspectReply.Version.class)
             .clusterVersion();
-    String versionError = Release.getCurrent().checkVersion(clusterVersion);
+    String versionError = ReleaseInfo.getCurrent().checkVersion(clusterVersion);
     if (versionError != null) {
       throw new IllegalStateException(versionError);
     }

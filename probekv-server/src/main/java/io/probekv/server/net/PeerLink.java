@@ -107,7 +107,7 @@ final class PeerLink {
     if (monitor.isUnresponsive(nowMs) && !isOpen()) {
       startDialing();
     }
-    return monitor.isUnresponsive(nowMs - loop.getCongestionAllowanceMs());
+    return monitor.isUnresponsive(nowMs - loop.getTimeoutExtensionMs());
   }
 
   private void receiveMessage(int senderId, PeerMessage message) {

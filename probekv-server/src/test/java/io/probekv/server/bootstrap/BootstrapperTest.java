@@ -12,7 +12,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.MapDelta;
-import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.server.storage.DataDirectory;
 import io.probekv.server.storage.ServerIdentity;
@@ -133,7 +133,7 @@ class BootstrapperTest {
   void directoryOfANewerClusterVersionIsRefusedUnchangedEvenIfOnlyTheCopyIsLeft()
       throws IOException {
     initializeCluster();
-    int newerVersion = Release.getCurrent().newestVersion() + 1;
+    int newerVersion = ReleaseInfo.getCurrent().newestVersion() + 1;
     try (Bootstrapper bootstrapper = createBootstrapper("a")) {
       ClusterMap map = bootstrapper.awaitMembership().map();
       bootstrapper.saveClusterVersion(newerVersion);
@@ -149,7 +149,7 @@ class BootstrapperTest {
   @Test
   void initAtAnUnsupportedClusterVersionLeavesTheServerUnassigned() throws IOException {
     BootstrapPlan plan = new BootstrapPlan(InitialMap.build(7, List.of(SERVER), 2), List.of(1L));
-    Release release = Release.getCurrent();
+    ReleaseInfo release = ReleaseInfo.getCurrent();
     try (Bootstrapper bootstrapper = createBootstrapper("a")) {
       Reply reply =
           bootstrapper.handleRequest(
@@ -173,7 +173,7 @@ class BootstrapperTest {
     try (Bootstrapper bootstrapper = createBootstrapper("a", isStandalone)) {
       Reply reply =
           bootstrapper.handleRequest(
-              new ClusterRequest.Initialize(plan, Release.getCurrent().newestVersion()));
+              new ClusterRequest.Initialize(plan, ReleaseInfo.getCurrent().newestVersion()));
       assertThat(((Reply.Failure) reply).message()).contains(expectedError);
       assertThat(bootstrapper.handleRequest(new ClusterRequest.GetIdentity()))
           .isInstanceOf(ClusterReply.Unassigned.class);
@@ -231,7 +231,10 @@ class BootstrapperTest {
 
   private void saveMembership(ClusterMap map) throws IOException {
     new MembershipFile(
-            Release.getCurrent().newestVersion(), SERVER, map, new BootstrapPlan(map, List.of()))
+            ReleaseInfo.getCurrent().newestVersion(),
+            SERVER,
+            map,
+            new BootstrapPlan(map, List.of()))
         .writeTo(directory, true);
   }
 

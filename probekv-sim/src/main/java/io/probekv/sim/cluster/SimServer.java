@@ -9,7 +9,7 @@ import io.probekv.core.node.ServerContext;
 import io.probekv.core.placement.ActiveVersion;
 import io.probekv.core.shard.Shard;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.wire.ClusterVersions;
@@ -36,7 +36,7 @@ public final class SimServer {
   private ClockStore clockStore = new SimClockStore(0);
   private final Set<SimConnection> connections = new LinkedHashSet<>();
   private ClusterMap map;
-  private Release release = Release.getCurrent();
+  private ReleaseInfo release = ReleaseInfo.getCurrent();
   private int savedClusterVersion = ClusterVersions.getNewestSupported();
   private @Nullable String exitReason;
   private int loopCount;
@@ -133,7 +133,7 @@ public final class SimServer {
   }
 
   /** Installs the binary for the next start. */
-  public void setRelease(Release release) {
+  public void setRelease(ReleaseInfo release) {
     this.release = release;
   }
 

@@ -46,7 +46,7 @@ final class AttemptCoverage implements Predicate<Envelope> {
     if (addition != null && !addition.isMove()) {
       kindsByTransaction.put(txnId, "that add stripes");
     } else if (addition != null) {
-      kindsByTransaction.put(txnId, "that fund a home value");
+      kindsByTransaction.put(txnId, "that move credits to a base value");
     } else if (write.key().isStripe()
         && (write instanceof Write.Delete
             || (write instanceof Write.Put put

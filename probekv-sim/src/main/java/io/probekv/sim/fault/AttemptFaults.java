@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 
 /**
- * Delivers the messages of a commit's earlier attempts during its later ones, and keeps home shards
+ * Delivers the messages of a commit's earlier attempts during its later ones, and keeps base shards
  * from learning of their new stripes. A replay of random messages rarely hits a running commit.
  */
 final class AttemptFaults {
@@ -31,7 +31,7 @@ final class AttemptFaults {
   private final Map<TxnId, List<Envelope>> callsByTransaction = new HashMap<>();
   private final Set<TxnId> withdrawnIds = new HashSet<>();
   private final Set<ShardMessage.Decide> copiedDecisions = new HashSet<>();
-  private final Map<TxnId, Integer> homeShardIds = new HashMap<>();
+  private final Map<TxnId, Integer> baseShardIds = new HashMap<>();
 
   /** {@code onTarget} receives each shard that is to withdraw an attempt, or to add stripes. */
   AttemptFaults(SimCluster cluster, IntConsumer onTarget) {
@@ -57,7 +57,7 @@ final class AttemptFaults {
       if (withdrawnIds.contains(decide.txnId()) && copiedDecisions.add(decide)) {
         sendToEarlierLeaders(envelope.from(), decide);
       }
-      return !homeShardIds.remove(decide.txnId(), decide.shardId())
+      return !baseShardIds.remove(decide.txnId(), decide.shardId())
           || !simulator.drawBoolean(decisionLossProbability);
     }
     if (envelope.message() instanceof ShardMessage.Withdraw withdraw) {
@@ -70,7 +70,7 @@ final class AttemptFaults {
         && prepare.writes().stream()
             .map(Write::asAddStripes)
             .anyMatch(addition -> addition != null && !addition.isMove())) {
-      homeShardIds.put(prepare.txnId(), prepare.shardId());
+      baseShardIds.put(prepare.txnId(), prepare.shardId());
       onTarget.accept(prepare.shardId());
     }
     if (envelope.message() instanceof ShardMessage.Call call) {

@@ -122,7 +122,7 @@ public final class SimPayments {
       return value;
     }
     StripedCounter counter = StripedCounter.decodeValue(value);
-    long sum = counter.homeValue();
+    long sum = counter.baseValue();
     for (Key stripe : new StripedKey(key, counter.stripeCount()).listStripes()) {
       StripeValue stripeValue = StripeValue.decodeValue(readValue(map, serverLookup, stripe));
       assertThat(stripeValue.isClosed()).as("whether the listed %s is closed", stripe).isFalse();

@@ -48,7 +48,7 @@ public final class StripeChurn {
     if (envelope.message() instanceof ShardMessage.Prepare prepare) {
       for (Write write : prepare.writes()) {
         if (write instanceof Write.Add) {
-          counters.add(write.key().getHomeKey());
+          counters.add(write.key().getBaseKey());
         }
       }
     }
@@ -77,7 +77,7 @@ public final class StripeChurn {
         () -> cluster.getServers().forEach(server -> deliverMessage(server, hint)));
   }
 
-  /** Makes the request add stripes, fund the home key or merge stripes, from any belief. */
+  /** Makes the request add stripes, fund the base key or merge stripes, from any belief. */
   private int drawCurrentCount(RandomGenerator random, int targetCount) {
     return simulator.drawElement(List.of(0, 0, targetCount, random.nextInt(MAX_STRIPE_COUNT + 1)));
   }

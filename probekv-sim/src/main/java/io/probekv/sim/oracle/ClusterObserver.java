@@ -165,7 +165,7 @@ final class ClusterObserver {
                 && WaitForGraph.areConflicting(waiter.getMode(), hold.getMode())) {
               conflicts.add(
                   new Conflict(
-                      member, holder, waiter.getLock().getKey().getHomeKey(), table.shardId()));
+                      member, holder, waiter.getLock().getKey().getBaseKey(), table.shardId()));
             }
           }
         }

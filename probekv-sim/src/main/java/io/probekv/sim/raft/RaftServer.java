@@ -1,9 +1,9 @@
 package io.probekv.sim.raft;
 
-import io.probekv.core.replication.ClusterView;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.replication.ClusterView;
 import io.probekv.core.replication.ProcessReplacedException;
 import io.probekv.core.replication.ReplicaListener;
 import io.probekv.core.replication.ReplicatedLog;
@@ -61,7 +61,8 @@ final class RaftServer implements ClusterView, ReplicaListener {
               store,
               localReplicas,
               (groupId, log) -> openMachine(groupId, log, store),
-              this, this);
+              this,
+              this);
       loop.setMessageHandler(
           (from, message) -> {
             if (message instanceof RaftMessage toReplica) {

@@ -93,7 +93,7 @@ final class AcceptLossTest extends TwoShardFixture {
   }
 
   @Test
-  void creditsAvoidStripesThatAReplicaOfTheHomeKeyHasNotLogged() {
+  void creditsAvoidStripesThatAReplicaOfTheBaseKeyHasNotLogged() {
     assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
     restripeSecondKey(0, 1);
     restripeSecondKey(1, 0);

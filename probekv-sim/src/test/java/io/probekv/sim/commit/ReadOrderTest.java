@@ -213,7 +213,8 @@ final class ReadOrderTest extends TwoShardFixture {
             .sendRequest(new ClusterRequest.Split(firstKey.getSlot()));
     simulator.runUntil("the drain", 5000, () -> !requests.isEmpty());
     simulator.runForMs(5);
-    // The commit releases the last lock, so the split is proposed while its ceiling is unapplied.
+    // The commit releases the last lock, so the split is proposed while its maximum read timestamp
+    // is unapplied.
     Runnable resume =
         holdMessages(message -> message instanceof RaftMessage raft && raft.getRoutingKey() == 1);
     CompletableFuture<Reply> commit = reader.commit();

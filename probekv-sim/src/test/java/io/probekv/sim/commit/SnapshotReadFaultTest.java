@@ -35,7 +35,8 @@ final class SnapshotReadFaultTest extends TwoShardFixture {
     commitWrite(deposed, createPut(firstKey, "old"));
     SimTransaction reader = beginTransaction(deposed);
     assertThat(awaitValues(reader.readKeys(firstKey))).containsExactly("old");
-    // A raised ceiling and a clock that is set back leave only the quorum round to stop the reads.
+    // A raised maximum read timestamp and a clock that is set back leave only the quorum round to
+    // stop the reads.
     assertThat(
             awaitValues(
                 deposed.openConnection(0).sendRequest(new TxnRequest.Get(List.of(firstKey)))))
@@ -55,7 +56,7 @@ final class SnapshotReadFaultTest extends TwoShardFixture {
   }
 
   @Test
-  void readsWaitingForAStalledCeilingAreBounded() {
+  void readsWaitingForAStalledLogAreBounded() {
     holdMessages(RaftMessage.AppendAccepted.class::isInstance);
     List<Envelope> rejections =
         network.recordMessages(

@@ -11,7 +11,7 @@ import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.cluster.SimTransaction;
 import java.util.List;
 
-/** Stripes the second key, whose home is shard 2, onto shard 1. */
+/** Stripes the second key, whose base key is on shard 2, onto shard 1. */
 abstract class StripeLossFixture extends LostDiskFixture {
   /** An add of this amount reads and rewrites all stripes. */
   static final long LARGE_DELTA = StripedCounter.MAX_DELTA_MAGNITUDE + 1;
@@ -43,7 +43,9 @@ abstract class StripeLossFixture extends LostDiskFixture {
         getLeader(1).getShard(1).readAppliedValue(secondKey.getStripe(1)));
   }
 
-  /** Moves the stripe's credits home, by the operation that {@code operationName} names. */
+  /**
+   * Moves the stripe's credits to the base key, by the operation that {@code operationName} names.
+   */
   void moveCredits(String operationName) {
     switch (operationName) {
       case "funding" -> restripeSecondKey(1, 1);
@@ -79,7 +81,7 @@ abstract class StripeLossFixture extends LostDiskFixture {
     acceptLoss(1);
   }
 
-  void loseHomeShardExceptObserver() {
+  void loseBaseShardExceptObserver() {
     destroyDisks(List.of(getLeader(2), coordinator));
     acceptLoss(2);
   }

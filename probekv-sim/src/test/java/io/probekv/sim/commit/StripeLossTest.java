@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** After accepted losses, a counter has each credit once that its home value or a stripe kept. */
+/** After accepted losses, a counter has each credit once that its base value or a stripe kept. */
 final class StripeLossTest extends StripeLossFixture {
   @ParameterizedTest
   @ValueSource(strings = {"funding", "merge", "debit", "put", "text", "delete"})
@@ -23,7 +23,7 @@ final class StripeLossTest extends StripeLossFixture {
     observer.kill();
     moveCredits(operationName);
 
-    loseHomeShardExceptObserver();
+    loseBaseShardExceptObserver();
 
     assertThat(readBothKeys()).containsExactly("5", "5");
     assertCounterAcceptsWrites(5);
@@ -46,7 +46,7 @@ final class StripeLossTest extends StripeLossFixture {
     restripeSecondKey(0, 1);
     assertThat(readStripe().isClosed()).isFalse();
 
-    loseHomeShardExceptObserver();
+    loseBaseShardExceptObserver();
 
     assertThat(readBothKeys()).containsExactly("16", "16");
     assertCounterAcceptsWrites(16);
@@ -59,7 +59,7 @@ final class StripeLossTest extends StripeLossFixture {
     restripeSecondKey(1, stripeCount);
     observer.kill();
     moveCredits("funding");
-    loseHomeShardExceptObserver();
+    loseBaseShardExceptObserver();
 
     commitCredits(2);
     restripeSecondKey(stripeCount, stripeCount);
@@ -165,7 +165,7 @@ final class StripeLossTest extends StripeLossFixture {
     restripeSecondKey(1, 1);
     assertThat(readStripe().epochSums().getSum(1, 1)).isEqualTo(2);
 
-    loseHomeShardExceptObserver();
+    loseBaseShardExceptObserver();
 
     assertThat(readBothKeys().get(1)).isEqualTo("10");
   }
@@ -186,7 +186,7 @@ final class StripeLossTest extends StripeLossFixture {
     restripeSecondKey(1, 1);
     assertThat(readStripe().getUnmovedSum(hasStripeLoss ? 1 : 0)).isZero();
 
-    loseHomeShardExceptObserver();
+    loseBaseShardExceptObserver();
 
     assertThat(readBothKeys().get(1)).isEqualTo("10");
   }
@@ -220,9 +220,9 @@ final class StripeLossTest extends StripeLossFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {0, -5})
-  void counterWithoutAnyHomeCopyIsAbsentBecauseItsCreditsMayBeSpent(int homeDelta) {
+  void counterWithoutAnyBaseCopyIsAbsentBecauseItsCreditsMayBeSpent(int baseDelta) {
     commitFiveStripeCredits();
-    commitWrite(coordinator, createAdd(secondKey, homeDelta));
+    commitWrite(coordinator, createAdd(secondKey, baseDelta));
 
     destroyDisks(List.of(getLeader(2), coordinator, observer));
     acceptLoss(2);

@@ -133,7 +133,7 @@ final class UpgradedStripeLossTest extends StripeLossFixture {
           ? new Write.Delete(put.key())
           : new Write.Put(put.key(), Decimals.formatLong(0), 0);
     }
-    StripedCounter home = StripedCounter.decodeValue(put.value());
-    return new StripedCounter(home.homeValue(), home.stripeCount()).toWrite(put.key());
+    StripedCounter base = StripedCounter.decodeValue(put.value());
+    return new StripedCounter(base.baseValue(), base.stripeCount()).toWrite(put.key());
   }
 }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.peer.PlacementMessage;
@@ -24,19 +24,19 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Upgrades, rollbacks and finalization under payment load. */
 final class UpgradeTest {
-  private static final Release OLD = new Release("old", 2, 2);
-  private static final Release NEXT = new Release("next", 2, 3);
+  private static final ReleaseInfo OLD = new ReleaseInfo("old", 2, 2);
+  private static final ReleaseInfo NEXT = new ReleaseInfo("next", 2, 3);
   private static final ClusterRequest FINALIZE = new ClusterRequest.FinalizeUpgrade(3);
   private static final String TOO_OLD = "is too old for cluster version 3";
 
   private PlacementFixture fixture;
 
-  private void startCluster(long seed, int serverCount, Release release) {
+  private void startCluster(long seed, int serverCount, ReleaseInfo release) {
     fixture = new PlacementFixture(seed, serverCount, serverCount, OLD.newestVersion());
     restartAll(release);
   }
 
-  private void restartAll(Release release) {
+  private void restartAll(ReleaseInfo release) {
     for (SimServer server : fixture.cluster.getServers()) {
       restartServer(server, release);
       fixture.simulator.runForMs(500);
@@ -44,7 +44,7 @@ final class UpgradeTest {
     }
   }
 
-  private static void restartServer(SimServer server, Release release) {
+  private static void restartServer(SimServer server, ReleaseInfo release) {
     server.kill();
     server.setRelease(release);
     server.start();
@@ -206,7 +206,7 @@ final class UpgradeTest {
   @Test
   void unsupportedReleaseNeitherJoinsNorReplacesAMember() {
     startCluster(7, 3, NEXT);
-    assertThat(getRefusal(new ClusterRequest.Join("a", "new:7400", new Release("later", 3, 4))))
+    assertThat(getRefusal(new ClusterRequest.Join("a", "new:7400", new ReleaseInfo("later", 3, 4))))
         .contains("is too new for cluster version 2");
     finalizeUpgrade();
     assertThat(getRefusal(new ClusterRequest.Join("a", "new:7400", OLD))).contains(TOO_OLD);

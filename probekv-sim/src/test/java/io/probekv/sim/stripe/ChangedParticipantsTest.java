@@ -39,7 +39,7 @@ final class ChangedParticipantsTest extends StripeFixture {
                     && voted.vote() instanceof Vote.Withdrawn);
     int paymentCount = 0;
     CompletableFuture<Reply> commit;
-    // The coordinator chooses between the home key and the stripe at random.
+    // The coordinator chooses between the base key and the stripe at random.
     do {
       commit = startPayment(++paymentCount);
     } while (commit.isDone() && paymentCount < 20);

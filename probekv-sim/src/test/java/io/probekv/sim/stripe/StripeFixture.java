@@ -48,8 +48,8 @@ abstract class StripeFixture {
     return cluster.getLeader(getShardId(key));
   }
 
-  /** Kills and returns a follower of the counter's home shard that coordinates no test's commit. */
-  final SimServer killHomeFollower() {
+  /** Kills and returns a follower of the counter's base shard that coordinates no test's commit. */
+  final SimServer killBaseFollower() {
     SimServer follower = cluster.getServer(getLeader(counter).getId() == 3 ? 2 : 3);
     follower.kill();
     simulator.runForMs(3000);
@@ -57,7 +57,7 @@ abstract class StripeFixture {
   }
 
   /**
-   * Returns the bytes that the leader of the home key {@code part} has applied. For a stripe,
+   * Returns the bytes that the leader of the base key {@code part} has applied. For a stripe,
    * returns its credits in decimal, or null if it is closed.
    */
   final byte[] readPart(Key part) {

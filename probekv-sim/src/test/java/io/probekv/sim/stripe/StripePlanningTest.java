@@ -46,9 +46,9 @@ final class StripePlanningTest extends StripeFixture {
   }
 
   @Test
-  void mergeWaitsForEveryReplicaOfTheHomeKey() {
+  void mergeWaitsForEveryReplicaOfTheBaseKey() {
     runLoad(4000, false);
-    SimServer follower = killHomeFollower();
+    SimServer follower = killBaseFollower();
     lockRepeatedly(60);
     assertThat(countStripes()).isEqualTo(7);
 
@@ -67,15 +67,15 @@ final class StripePlanningTest extends StripeFixture {
   }
 
   @Test
-  void homeIsFundedAheadOfItsDebits() {
+  void creditsMoveToTheBaseKeyAheadOfItsDebits() {
     runLoad(4000, false);
     List<Envelope> locks =
         cluster
             .getNetwork()
             .recordMessages(envelope -> envelope.message() instanceof ShardMessage.Acquire);
-    long homeValue = StripedCounter.decodeValue(readPart(counter)).homeValue();
+    long baseValue = StripedCounter.decodeValue(readPart(counter)).baseValue();
     long debitSum = 0;
-    for (; debitSum < 3 * homeValue; debitSum += 2) {
+    for (; debitSum < 3 * baseValue; debitSum += 2) {
       runLoad(20, false);
       assertThat(commit(new Write.Add(counter, -2, 0))).isEqualTo(OK);
     }
@@ -120,7 +120,7 @@ final class StripePlanningTest extends StripeFixture {
 
   @Test
   void hotCounterIsStripedWhileItsShardHasTransactionInDoubt() {
-    int homeShardId = getShardId(counter);
+    int baseShardId = getShardId(counter);
     Runnable resume =
         cluster
             .getNetwork()
@@ -130,8 +130,8 @@ final class StripePlanningTest extends StripeFixture {
                         || envelope.message() instanceof ShardMessage.QueryVote));
     assertThat(
             commit(
-                SimTransaction.createPut(cluster.findKey(homeShardId, "a"), "1"),
-                SimTransaction.createPut(cluster.findKey(homeShardId % 8 + 1, "b"), "1")))
+                SimTransaction.createPut(cluster.findKey(baseShardId, "a"), "1"),
+                SimTransaction.createPut(cluster.findKey(baseShardId % 8 + 1, "b"), "1")))
         .isEqualTo(OK);
     simulator.runForMs(2000);
     resume.run();
@@ -145,7 +145,7 @@ final class StripePlanningTest extends StripeFixture {
       simulator.runForMs(1);
     }
 
-    assertThat(getLeader(counter).getShard(homeShardId).getStats().inDoubtCount()).isOne();
+    assertThat(getLeader(counter).getShard(baseShardId).getStats().inDoubtCount()).isOne();
     assertThat(countStripes()).isPositive();
   }
 

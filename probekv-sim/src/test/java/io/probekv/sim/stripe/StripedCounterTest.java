@@ -32,7 +32,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** A striped counter behaves like a plain key. It starts with 10 at home and 100 in stripe 1. */
+/**
+ * A striped counter behaves like a plain key. It starts with 10 in the base value and 100 in stripe
+ * 1.
+ */
 final class StripedCounterTest extends StripeFixture {
   StripedCounterTest() {
     super(12, 4, NodeSettings.DEFAULT.withStripes(MANUAL).withUnsynchronizedClocks());
@@ -57,7 +60,7 @@ final class StripedCounterTest extends StripeFixture {
   }
 
   @Test
-  void negativeAddStaysAtHomeSoNoDebitCrossesItsFloor() {
+  void negativeAddStaysOnTheBaseKeySoNoDebitCrossesItsFloor() {
     assertThat(commit(createPayment(2, -105))).isEqualTo(OK);
 
     assertThat(getCommitError(new Write.Add(counter, -10, 0)))
@@ -66,7 +69,7 @@ final class StripedCounterTest extends StripeFixture {
   }
 
   @Test
-  void debitIsNotDeclinedFromTheHomeValue() {
+  void debitIsNotDeclinedFromTheBaseValue() {
     assertThat(getCommitError(new Write.Add(counter, -110, 0))).isNull();
 
     assertThat(readCounter()).isEqualTo("0");
@@ -201,10 +204,10 @@ final class StripedCounterTest extends StripeFixture {
 
   @Test
   void sumCannotOverflow() {
-    assertThat(getCommitError(createPut(counter, Long.toString(StripedCounter.MAX_HOME_MAGNITUDE))))
+    assertThat(getCommitError(createPut(counter, Long.toString(StripedCounter.MAX_BASE_MAGNITUDE))))
         .isNull();
     assertThat(commit(createPayment(1, 100))).isEqualTo(OK);
-    long remainder = Long.MAX_VALUE - StripedCounter.MAX_HOME_MAGNITUDE - 100;
+    long remainder = Long.MAX_VALUE - StripedCounter.MAX_BASE_MAGNITUDE - 100;
 
     assertThat(getCommitError(createPayment(1, remainder + 1)))
         .isEqualTo(ErrorCode.CONDITION_FAILED);
@@ -281,16 +284,16 @@ final class StripedCounterTest extends StripeFixture {
   }
 
   @Test
-  void debitIsNotDeclinedBeforeItsHomeLearnsOfNewStripes() {
+  void debitIsNotDeclinedBeforeItsBaseShardLearnsOfNewStripes() {
     restripe(0);
-    int homeShardId = getShardId(counter);
+    int baseShardId = getShardId(counter);
     Runnable resume =
         cluster
             .getNetwork()
             .addFilter(
                 envelope ->
                     !(envelope.message() instanceof ShardMessage.Decide decide
-                        && decide.shardId() == homeShardId));
+                        && decide.shardId() == baseShardId));
     restripe(3);
     resume.run();
     sendHint(3);
@@ -301,7 +304,7 @@ final class StripedCounterTest extends StripeFixture {
   }
 
   @Test
-  void nextHomeLeaderDeclinesNoDebitWhileNewStripesAreUndecided() {
+  void nextBaseLeaderDeclinesNoDebitWhileNewStripesAreUndecided() {
     restripe(0);
     Runnable resume = withholdOutcomes(getShardId(counter));
     restripe(3);
@@ -443,10 +446,10 @@ final class StripedCounterTest extends StripeFixture {
   }
 
   @Test
-  void fundingMovesTheStripesHomeAndKeepsTheSum() {
+  void moveToTheBaseKeyKeepsTheSum() {
     restripe(3);
     assertThat(readPart(counter.getStripe(1))).asString().isEqualTo("0");
-    assertThat(StripedCounter.decodeValue(readPart(counter)).homeValue()).isEqualTo(110);
+    assertThat(StripedCounter.decodeValue(readPart(counter)).baseValue()).isEqualTo(110);
     assertThat(readCounter()).isEqualTo("110");
   }
 
@@ -473,7 +476,7 @@ final class StripedCounterTest extends StripeFixture {
   }
 
   @Test
-  void hintExpiresUnlessItsHomeLeaderRenewsIt() {
+  void hintExpiresUnlessItsBaseLeaderRenewsIt() {
     simulator.runForMs(StripeHints.computeLeaseMs(cluster.getMap()));
     assertThat(commit(createPayment(2, 5))).isEqualTo(OK);
     assertThat(readPart(counter.getStripe(2))).asString().isEqualTo("0");

@@ -1,12 +1,12 @@
 package io.probekv.core.placement.agent;
 
-import io.probekv.core.replication.ClusterView;
 import io.probekv.core.placement.ActiveVersion;
 import io.probekv.core.placement.PlacementSettings;
 import io.probekv.core.placement.group.PlacementGroup;
 import io.probekv.core.placement.map.IndexedMap;
 import io.probekv.core.placement.map.MapRouter;
 import io.probekv.core.placement.report.LoopMeter;
+import io.probekv.core.replication.ClusterView;
 import io.probekv.core.replication.EmptyGroup;
 import io.probekv.core.replication.ReplicaListener;
 import io.probekv.core.replication.ReplicatedLog;

@@ -105,10 +105,10 @@ final class ReplicaAgent {
         group,
         meter.measureRate(nowMs, commitCount),
         listCurrentVoters(status),
-        listSilentLearners(status));
+        listUnresponsiveLearners(status));
   }
 
-  private static List<Integer> listSilentLearners(ReplicaStatus status) {
+  private static List<Integer> listUnresponsiveLearners(ReplicaStatus status) {
     return status.followers().stream()
         .filter(follower -> follower.replyAgeMs() >= LEARNER_TIMEOUT_MS)
         .map(ReplicaStatus.Follower::serverId)
@@ -183,7 +183,7 @@ final class ReplicaAgent {
     int missingVoterId = findFirstNotIn(target.replicas(), members.voters());
     List<Integer> jointSuccessor = chooseJointSuccessor(status, target.replicas());
     int successorId = findFirstNotIn(listCurrentVoters(status), List.of(status.serverId()));
-    if (successorId != 0 && listSilentLearners(status).contains(surplusLearnerId)) {
+    if (successorId != 0 && listUnresponsiveLearners(status).contains(surplusLearnerId)) {
       // The successor removes the learner, and may reach it if the move is repeated.
       replicas.transferLeadership(groupId, successorId);
     } else if (surplusLearnerId != 0) {

@@ -4,7 +4,7 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.cluster.Release;
+import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.peer.PlacementMessage;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ final class UpgradeFinalizer {
 
   private static final class Poll {
     final long startMs;
-    final Map<Integer, Release> releasesByServer = new HashMap<>();
+    final Map<Integer, ReleaseInfo> releasesByServer = new HashMap<>();
     @Nullable Reply refusal;
 
     Poll(long startMs) {
@@ -67,7 +67,7 @@ final class UpgradeFinalizer {
     Map<String, List<Integer>> serverIdsByRefusalReason = new TreeMap<>();
     boolean isComplete = true;
     for (int serverId : listRequiredServers(group.getMap())) {
-      Release release = poll.releasesByServer.get(serverId);
+      ReleaseInfo release = poll.releasesByServer.get(serverId);
       if (release == null) {
         isComplete = false;
         loop.send(serverId, new PlacementMessage.FetchRelease(requestId));

@@ -99,7 +99,7 @@ public final class ActionTable {
 
   void startCooldown(int groupId, int fromServerId, int toServerId) {
     long nowMs = loop.getMonotonicMs();
-    cooldownEndMsByGroup.put(groupId, nowMs + settings.balance().settlingMs());
+    cooldownEndMsByGroup.put(groupId, nowMs + settings.balance().cooldownMs());
     cooldownEndMsByServer.put(fromServerId, nowMs + settings.balanceIntervalMs());
     cooldownEndMsByServer.put(toServerId, nowMs + settings.balanceIntervalMs());
   }

@@ -96,8 +96,9 @@ public final class LoadPlanner {
 
   /** A large imbalance or an election starts the balancing, which then goes on until it is even. */
   private double getMinTransferGain(Candidate candidate) {
-    return reports.isSettling(candidate.senderId()) || reports.isSettling(candidate.receiverId())
-        ? settings.minSettlingGain()
+    return reports.isInCooldown(candidate.senderId())
+            || reports.isInCooldown(candidate.receiverId())
+        ? settings.minCooldownGain()
         : settings.minGain();
   }
 

@@ -56,7 +56,7 @@ public final class ReportTable {
     /** The first report since the server was last down, as this placement leader saw it. */
     long upSinceMs;
 
-    long settlingUntilMs;
+    long cooldownEndMs;
     boolean isUp;
     boolean isActive;
 
@@ -156,7 +156,7 @@ public final class ReportTable {
     }
     if (report.loops().stream().anyMatch(LoopReport::isSaturated)) {
       server.saturatedSinceMs = Math.min(server.saturatedSinceMs, server.reportMs);
-      server.recentlySaturatedUntilMs = server.reportMs + settings.balance().settlingMs();
+      server.recentlySaturatedUntilMs = server.reportMs + settings.balance().cooldownMs();
     } else {
       server.saturatedSinceMs = Long.MAX_VALUE;
     }
@@ -171,18 +171,18 @@ public final class ReportTable {
     }
     long nowMs = loop.getMonotonicMs();
     if (group.leaderId != 0 && group.leaderId != info.leaderHint()) {
-      getServer(group.leaderId).settlingUntilMs = nowMs + settings.balance().settlingMs();
-      getServer(info.leaderHint()).settlingUntilMs = nowMs + settings.balance().settlingMs();
+      getServer(group.leaderId).cooldownEndMs = nowMs + settings.balance().cooldownMs();
+      getServer(info.leaderHint()).cooldownEndMs = nowMs + settings.balance().cooldownMs();
     }
     group.recordSlotCount(info.getSlotCount());
     group.term = info.term();
     group.leaderId = info.leaderHint();
     group.currentVoters = report.currentVoters();
     report
-        .silentLearners()
+        .unresponsiveLearnerIds()
         .forEach(id -> getServer(id).excludedUntilMs = nowMs + RECEIVER_EXCLUSION_MS);
     if (report.commitsPerSecond() != RateMeter.UNKNOWN_RATE) {
-      group.recordRate(report.commitsPerSecond(), nowMs, settings.balance().settlingMs() / 3);
+      group.recordRate(report.commitsPerSecond(), nowMs, settings.balance().cooldownMs() / 3);
     }
   }
 
@@ -250,7 +250,7 @@ public final class ReportTable {
                     / (expectedPercent + BASE_BUSY_PERCENT);
             server.costRatios[index] =
                 Statistics.updateAverage(
-                    server.costRatios[index], ratio, elapsedMs, settings.balance().settlingMs());
+                    server.costRatios[index], ratio, elapsedMs, settings.balance().cooldownMs());
           }
         });
   }
@@ -302,8 +302,8 @@ public final class ReportTable {
   }
 
   /** Returns whether the server has recently gained or lost a leadership. */
-  boolean isSettling(int serverId) {
-    return loop.getMonotonicMs() < getServer(serverId).settlingUntilMs;
+  boolean isInCooldown(int serverId) {
+    return loop.getMonotonicMs() < getServer(serverId).cooldownEndMs;
   }
 
   /** Returns the latest measurements by loop, or none if the server is down. */

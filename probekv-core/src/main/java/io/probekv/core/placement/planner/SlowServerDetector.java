@@ -37,7 +37,7 @@ final class SlowServerDetector {
     /** When its reports first exclude the leaderships that it shed, or {@link Long#MAX_VALUE}. */
     long reassessAtMs = Long.MAX_VALUE;
 
-    /** Whether it is settling after {@link #reassessAtMs}. */
+    /** Whether it is in its cooldown after {@link #reassessAtMs}. */
     boolean hasShedRecently;
 
     /** Rises while the server is an outlier, and otherwise falls by half of the elapsed time. */
@@ -131,7 +131,7 @@ final class SlowServerDetector {
       }
       boolean isReassessmentDue = loop.getMonotonicMs() >= server.reassessAtMs;
       server.hasShedRecently =
-          isReassessmentDue || (server.hasShedRecently && reports.isSettling(serverId));
+          isReassessmentDue || (server.hasShedRecently && reports.isInCooldown(serverId));
       // Shedding that leaves a loop almost saturated shortens its queue only until the next burst.
       boolean needsRecovery =
           server.isSlow || (server.hasShedRecently && reports.isNearSaturation(serverId));

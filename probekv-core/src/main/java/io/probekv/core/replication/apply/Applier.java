@@ -8,8 +8,8 @@ import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.context.Timeouts;
 import io.probekv.core.replication.format.EntryTypes;
 import io.probekv.core.replication.format.ReplicaRecord;
-import io.probekv.core.replication.state.Fencing;
 import io.probekv.core.replication.state.HardStateStore;
+import io.probekv.core.replication.state.IncarnationFencing;
 import io.probekv.core.replication.state.LeaderTracker;
 import io.probekv.core.replication.state.RaftLog;
 import io.probekv.core.replication.state.RecoveryStatus;
@@ -52,7 +52,7 @@ public final class Applier implements ReplicatedLog {
   private final RaftLog log;
   private final HardStateStore hardStateStore;
   private final RecoveryStatus recoveryStatus;
-  private final Fencing fencing;
+  private final IncarnationFencing fencing;
   private final LeaderTracker leaderTracker;
   private final ApplyListener listener;
   private final Checkpointer checkpointer;

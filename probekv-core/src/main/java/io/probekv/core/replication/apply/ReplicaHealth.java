@@ -1,7 +1,7 @@
 package io.probekv.core.replication.apply;
 
 import io.probekv.core.replication.context.HostContext;
-import io.probekv.core.replication.state.Fencing;
+import io.probekv.core.replication.state.IncarnationFencing;
 import io.probekv.core.replication.state.RaftLog;
 import io.probekv.core.replication.state.RecoveryStatus;
 import io.probekv.core.replication.state.ReplicaState;
@@ -15,7 +15,7 @@ public final class ReplicaHealth {
   private final HostContext context;
   private final RaftLog log;
   private final RecoveryStatus recoveryStatus;
-  private final Fencing fencing;
+  private final IncarnationFencing fencing;
   private final AppliedState appliedState;
 
   public ReplicaHealth(ReplicaState state, AppliedState appliedState) {

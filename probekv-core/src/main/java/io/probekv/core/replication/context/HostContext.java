@@ -46,7 +46,8 @@ public final class HostContext {
       RangeClaims rangeClaims,
       DiskHistory diskHistory,
       StateMachineFactory factory,
-      ClusterView cluster, ReplicaListener listener) {
+      ClusterView cluster,
+      ReplicaListener listener) {
     this.cluster = cluster;
     this.loop = loop;
     this.serverId = loop.getServerId();

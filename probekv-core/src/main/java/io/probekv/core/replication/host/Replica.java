@@ -12,8 +12,8 @@ import io.probekv.core.replication.raft.Elector;
 import io.probekv.core.replication.raft.LeaderState;
 import io.probekv.core.replication.recovery.Recovery;
 import io.probekv.core.replication.recovery.RecoveryResponder;
-import io.probekv.core.replication.state.Fencing;
 import io.probekv.core.replication.state.HardStateStore;
+import io.probekv.core.replication.state.IncarnationFencing;
 import io.probekv.core.replication.state.LeaderTracker;
 import io.probekv.core.replication.state.RaftLog;
 import io.probekv.core.replication.state.RecoveryStatus;
@@ -52,7 +52,10 @@ import org.slf4j.LoggerFactory;
  * <p>A LEARNER is a follower that is not a voter, and never campaigns.
  */
 final class Replica
-    implements Elector.Transitions, Recovery.Transitions, Fencing.Listener, ApplyListener {
+    implements Elector.Transitions,
+        Recovery.Transitions,
+        IncarnationFencing.Listener,
+        ApplyListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
   /** Starts the replicas that {@code parent} has forked, which may belong to other loops. */
@@ -69,7 +72,7 @@ final class Replica
   final ReplicaState state;
   private final RaftLog log;
   private final RecoveryStatus recoveryStatus;
-  private final Fencing fencing;
+  private final IncarnationFencing fencing;
   private final LeaderTracker leaderTracker;
   private final ReplicaHealth health;
   private final StreamSource streamSource;

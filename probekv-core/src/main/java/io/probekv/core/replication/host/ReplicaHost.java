@@ -53,7 +53,8 @@ public final class ReplicaHost {
       Store store,
       LocalReplicas localReplicas,
       StateMachineFactory factory,
-      ClusterView cluster, ReplicaListener listener) {
+      ClusterView cluster,
+      ReplicaListener listener) {
     this.localReplicas = localReplicas;
     context =
         new HostContext(
@@ -63,7 +64,8 @@ public final class ReplicaHost {
             localReplicas.rangeClaims,
             localReplicas.diskHistory,
             factory,
-            cluster, listener);
+            cluster,
+            listener);
     table = new ReplicaTable(context, localReplicas::startChildren);
     lossResumer = new LossResumer(table);
   }

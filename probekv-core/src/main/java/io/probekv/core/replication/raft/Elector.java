@@ -4,8 +4,8 @@ import io.probekv.core.replication.apply.AppliedState;
 import io.probekv.core.replication.apply.ReplicaHealth;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.context.Timeouts;
-import io.probekv.core.replication.state.Fencing;
 import io.probekv.core.replication.state.HardStateStore;
+import io.probekv.core.replication.state.IncarnationFencing;
 import io.probekv.core.replication.state.LeaderTracker;
 import io.probekv.core.replication.state.RaftLog;
 import io.probekv.core.replication.state.RecoveryStatus;
@@ -63,7 +63,7 @@ public final class Elector {
   private final RaftLog log;
   private final HardStateStore hardStateStore;
   private final RecoveryStatus recoveryStatus;
-  private final Fencing fencing;
+  private final IncarnationFencing fencing;
   private final LeaderTracker leaderTracker;
   private final AppliedState appliedState;
   private final ReplicaHealth health;

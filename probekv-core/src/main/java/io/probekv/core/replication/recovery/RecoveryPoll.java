@@ -2,7 +2,7 @@ package io.probekv.core.replication.recovery;
 
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.context.HostContext;
-import io.probekv.core.replication.state.Fencing;
+import io.probekv.core.replication.state.IncarnationFencing;
 import io.probekv.core.replication.state.RaftLog;
 import io.probekv.core.replication.state.RecoveryStatus;
 import io.probekv.core.replication.state.ReplicaState;
@@ -33,7 +33,7 @@ final class RecoveryPoll {
   private final int groupId;
   private final RaftLog log;
   private final RecoveryStatus recoveryStatus;
-  private final Fencing fencing;
+  private final IncarnationFencing fencing;
   private final Map<Integer, RecoveryReply> replies = new TreeMap<>();
 
   /** The servers that had recorded the claim when the current round started. */
@@ -209,7 +209,7 @@ final class RecoveryPoll {
   /** Returns whether every server that may know of a later commit has answered. */
   boolean isComplete() {
     List<Integer> unresponsiveIds = listUnresponsiveMembers();
-    return (unresponsiveIds.isEmpty() || areDispensableLearners(unresponsiveIds))
+    return (unresponsiveIds.isEmpty() || canIgnoreLearners(unresponsiveIds))
         && !isSoleVoterWithPeers();
   }
 
@@ -219,7 +219,7 @@ final class RecoveryPoll {
    * which release 1.0.0 does not ensure. Behind a barrier, no promotion exists. See
    * journal/bugs/absent-learner.md.
    */
-  private boolean areDispensableLearners(List<Integer> serverIds) {
+  private boolean canIgnoreLearners(List<Integer> serverIds) {
     Set<Integer> unknownIds = getSuspectIds();
     unknownIds.addAll(serverIds);
     boolean isPromotionBlocked =

@@ -2,8 +2,8 @@ package io.probekv.core.replication.recovery;
 
 import io.probekv.core.replication.apply.AppliedState;
 import io.probekv.core.replication.context.HostContext;
-import io.probekv.core.replication.state.Fencing;
 import io.probekv.core.replication.state.HardStateStore;
+import io.probekv.core.replication.state.IncarnationFencing;
 import io.probekv.core.replication.state.RaftLog;
 import io.probekv.core.replication.state.RecoveryStatus;
 import io.probekv.core.replication.state.ReplicaState;
@@ -24,7 +24,7 @@ public final class RecoveryResponder {
   private final RaftLog log;
   private final HardStateStore hardStateStore;
   private final RecoveryStatus recoveryStatus;
-  private final Fencing fencing;
+  private final IncarnationFencing fencing;
   private final AppliedState appliedState;
   private final IncarnationCommitter committer;
 

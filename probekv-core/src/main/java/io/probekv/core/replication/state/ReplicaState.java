@@ -17,7 +17,7 @@ public record ReplicaState(
     HardStateStore hardStateStore,
     StoredState storedState,
     RecoveryStatus recoveryStatus,
-    Fencing fencing,
+    IncarnationFencing fencing,
     LeaderTracker leaderTracker) {
 
   public static ReplicaState create(
@@ -25,7 +25,7 @@ public record ReplicaState(
       ReplicaRecord record,
       HardState hardState,
       Runnable onEntriesDurable,
-      Fencing.Listener fencingListener) {
+      IncarnationFencing.Listener fencingListener) {
     int groupId = record.groupId();
     HardStateStore hardStateStore =
         new HardStateStore(
@@ -39,7 +39,7 @@ public record ReplicaState(
         hardStateStore,
         storedState,
         recoveryStatus,
-        new Fencing(context, groupId, hardStateStore, recoveryStatus, fencingListener),
+        new IncarnationFencing(context, groupId, hardStateStore, recoveryStatus, fencingListener),
         new LeaderTracker(context, groupId, hardStateStore));
   }
 

@@ -3,7 +3,7 @@ package io.probekv.core.replication.stream;
 import io.probekv.core.replication.apply.AppliedState;
 import io.probekv.core.replication.apply.Applier;
 import io.probekv.core.replication.apply.ReplicaHealth;
-import io.probekv.core.replication.state.Fencing;
+import io.probekv.core.replication.state.IncarnationFencing;
 import io.probekv.core.replication.state.RaftLog;
 import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.core.runtime.Loop;
@@ -30,7 +30,7 @@ public final class LogReceiver {
 
   private final int groupId;
   private final RaftLog log;
-  private final Fencing fencing;
+  private final IncarnationFencing fencing;
   private final ReplicaState state;
   private final AppliedState appliedState;
   private final ReplicaHealth health;

@@ -2,8 +2,8 @@ package io.probekv.core.replication.stream;
 
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.context.Timeouts;
-import io.probekv.core.replication.state.Fencing;
 import io.probekv.core.replication.state.HardStateStore;
+import io.probekv.core.replication.state.IncarnationFencing;
 import io.probekv.core.replication.state.RaftLog;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.peer.Incarnation;
@@ -48,7 +48,7 @@ public final class LogSender {
   private final int groupId;
   private final RaftLog log;
   private final HardStateStore hardStateStore;
-  private final Fencing fencing;
+  private final IncarnationFencing fencing;
   private final StreamSource source;
   private final RoundTripEstimator roundTrip;
   private final ArrayDeque<SentAppend> inFlight = new ArrayDeque<>();

@@ -5,7 +5,7 @@ import io.probekv.core.replication.KeyRanges;
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.apply.AppliedState;
 import io.probekv.core.replication.context.HostContext;
-import io.probekv.core.replication.state.Fencing;
+import io.probekv.core.replication.state.IncarnationFencing;
 import io.probekv.core.replication.state.RaftLog;
 import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.core.replication.state.StoredState;
@@ -33,7 +33,7 @@ final class SnapshotReceiver {
   private final int groupId;
   private final RaftLog log;
   private final StoredState storedState;
-  private final Fencing fencing;
+  private final IncarnationFencing fencing;
   private final AppliedState appliedState;
   private final int senderId;
 

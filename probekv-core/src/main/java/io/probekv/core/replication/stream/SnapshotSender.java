@@ -3,7 +3,7 @@ package io.probekv.core.replication.stream;
 import io.probekv.core.replication.apply.AppliedState;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.format.ReplicaRecord;
-import io.probekv.core.replication.state.Fencing;
+import io.probekv.core.replication.state.IncarnationFencing;
 import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.core.replication.state.StoredState;
 import io.probekv.core.storage.KeyRange;
@@ -53,7 +53,7 @@ final class SnapshotSender {
   private final HostContext context;
   private final int groupId;
   private final StoredState storedState;
-  private final Fencing fencing;
+  private final IncarnationFencing fencing;
   private final AppliedState appliedState;
   private final int peerId;
   private final int chunkBytes;

@@ -71,7 +71,7 @@ public final class AttemptFencer {
 
   /** A decline reports a read, so the writes of every later leader must follow its timestamp. */
   private void declinePrepare(ShardMessage.Prepare request, String violation) {
-    Vote declined = new Vote.Declined(context.raiseCeilingToClock(), violation);
+    Vote declined = new Vote.Declined(context.raiseMaxReadTimestampToClock(), violation);
     fenceAcceptedPrepare(
         new ShardCommand.Fence(request.txnId(), request.startTimestamp(), REPEATED_DECLINE),
         vote -> voter.sendVote(request, vote.equals(REPEATED_DECLINE) ? declined : vote, false));

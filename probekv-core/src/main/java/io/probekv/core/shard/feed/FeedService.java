@@ -148,7 +148,7 @@ public final class FeedService implements LeaderComponent {
     List<Write> writes = new ArrayList<>(logical.addedWrites());
     for (Write write : physicalWrites) {
       ShardCommand.Replacement replacement = replacementsByKey.get(write.key());
-      if (replacement == null || hiddenKeys.contains(write.key().getHomeKey())) {
+      if (replacement == null || hiddenKeys.contains(write.key().getBaseKey())) {
         continue;
       }
       writes.add(

@@ -74,8 +74,9 @@ public final class LeaderContext {
   /** Proposes {@code split}, and stops serving the slots that it moves. */
   public void proposeSplit(ShardCommand.Split split) {
     endSlot = split.splitSlot();
-    // The reads that released the last locks may still wait for a ceiling, which the child needs.
-    raiseCeilingToClock();
+    // The reads that released the last locks may still wait for a maximum read timestamp, which the
+    // child needs.
+    raiseMaxReadTimestampToClock();
     log.appendCommand(
         new ShardCommand.Split(
             split.splitSlot(), split.childShardId(), replica.getForkIncarnations()),
@@ -93,12 +94,12 @@ public final class LeaderContext {
   }
 
   /**
-   * Logs the current timestamp as the ceiling, and returns it. Once a later command is applied, no
-   * leader of these slots assigns an earlier one.
+   * Logs the current timestamp as the maximum read timestamp, and returns it. Once a later command
+   * is applied, no leader of these slots assigns an earlier one.
    */
-  public long raiseCeilingToClock() {
+  public long raiseMaxReadTimestampToClock() {
     long timestamp = clock.nextTimestamp();
-    log.appendLazily(new ShardCommand.RaiseCeiling(timestamp));
+    log.appendLazily(new ShardCommand.RaiseMaxReadTimestamp(timestamp));
     return timestamp;
   }
 

@@ -419,7 +419,7 @@ public final class CallLocker {
 
   /**
    * Withdraws a waiting prepare whose add escrow has not accepted on a stripe, and returns whether
-   * it did. The add needs its home key, whose holders the detector would otherwise not see.
+   * it did. The add needs its base key, whose holders the detector would otherwise not see.
    */
   private boolean withdrawIfStripeRefused(ShardTransaction.Wait wait) {
     if (!(wait.call instanceof ShardMessage.Prepare prepare)) {

@@ -27,9 +27,9 @@ final class HotKeySampler {
   void recordRequest(Key key) {
     if (--requestsUntilSample == 0) {
       requestsUntilSample = SAMPLE_PERIOD;
-      Key homeKey = key.getHomeKey();
-      if (sampleCounts.size() < MAX_SAMPLED_KEYS || sampleCounts.containsKey(homeKey)) {
-        sampleCounts.merge(homeKey, 1, Integer::sum);
+      Key baseKey = key.getBaseKey();
+      if (sampleCounts.size() < MAX_SAMPLED_KEYS || sampleCounts.containsKey(baseKey)) {
+        sampleCounts.merge(baseKey, 1, Integer::sum);
       }
     }
   }

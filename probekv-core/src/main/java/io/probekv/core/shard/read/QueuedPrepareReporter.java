@@ -14,9 +14,9 @@ import java.util.TreeMap;
 /**
  * Answers the {@link QueuedPrepareTracker}s of other shards, with at most one log record per tick.
  *
- * <p>A queued prepare is not in the log. Once a ceiling that is appended now has been applied, the
- * prepare can only follow it, under any leader, and so gets a later timestamp. That also proves
- * that its transaction had not committed when the query arrived.
+ * <p>A queued prepare is not in the log. Once a maximum read timestamp that is appended now has
+ * been applied, the prepare can only follow it, under any leader, and so gets a later timestamp.
+ * That also proves that its transaction had not committed when the query arrived.
  */
 public final class QueuedPrepareReporter implements LeaderComponent {
   private record PendingReport(int serverId, ShardMessage.QueuedPreparesReport report) {}
@@ -24,7 +24,7 @@ public final class QueuedPrepareReporter implements LeaderComponent {
   private final LeaderContext context;
   private final TransactionRegistry registry;
   private final Map<Integer, PendingReport> reportsByShard = new TreeMap<>();
-  private boolean isRaisingCeiling;
+  private boolean isRaisingMaxReadTimestamp;
 
   public QueuedPrepareReporter(LeaderContext context, TransactionRegistry registry) {
     this.context = context;
@@ -57,7 +57,7 @@ public final class QueuedPrepareReporter implements LeaderComponent {
 
   @Override
   public void tick() {
-    if (isRaisingCeiling || reportsByShard.isEmpty()) {
+    if (isRaisingMaxReadTimestamp || reportsByShard.isEmpty()) {
       return;
     }
     registry.getTransactions().forEach(this::addIfQueued);
@@ -67,11 +67,11 @@ public final class QueuedPrepareReporter implements LeaderComponent {
             .toList();
     reportsByShard.clear();
     if (!reports.isEmpty()) {
-      isRaisingCeiling = true;
+      isRaisingMaxReadTimestamp = true;
       context.log.appendCommand(
-          new ShardCommand.RaiseCeiling(context.clock.nextTimestamp()),
+          new ShardCommand.RaiseMaxReadTimestamp(context.clock.nextTimestamp()),
           () -> {
-            isRaisingCeiling = false;
+            isRaisingMaxReadTimestamp = false;
             reports.forEach(pending -> context.loop.send(pending.serverId(), pending.report()));
           });
     }

@@ -23,21 +23,22 @@ import java.util.function.Consumer;
  * Delays a read until no commit can still appear at or before its timestamp.
  *
  * <p>The reader has moved the clock past the timestamp, so later prepares commit after it. It waits
- * here for the replicated ceiling to reach it, so later leaders' prepares do too, and for the
- * outcome of the writers that were prepared at or before it, unless {@link QueuedPrepareTracker}
- * finds that they commit later.
+ * here for the replicated maximum read timestamp to reach it, so later leaders' prepares do too,
+ * and for the outcome of the writers that were prepared at or before it, unless {@link
+ * QueuedPrepareTracker} finds that they commit later.
  */
 public final class ReadBarrier {
   /**
-   * How far the ceiling leads a timestamp that is already ahead of the physical time. A new
-   * leader's clock jumps to the ceiling, and repeated full leads would add up.
+   * How far the maximum read timestamp leads a timestamp that is already ahead of the physical
+   * time. A new leader's clock jumps to the maximum read timestamp, and repeated full leads would
+   * add up.
    */
-  private static final long MIN_CEILING_LEAD_MICROS = 50_000;
+  private static final long MIN_LEAD_MICROS = 50_000;
 
   private static final long READ_TIMEOUT_MS = 3000;
 
   /** Calls that wait for one log entry. Coordinators resend theirs while replication is stalled. */
-  private static final int MAX_CEILING_WAITERS = 20_000;
+  private static final int MAX_LOG_WAITERS = 20_000;
 
   /**
    * A read that waits for the outcome of prepared writers. It registers with one writer at a time,
@@ -82,50 +83,53 @@ public final class ReadBarrier {
   private final LockService locks;
   private final TransactionRegistry registry;
   private final Set<BlockedRead> blockedReads = new LinkedHashSet<>();
-  private List<Runnable> ceilingWaiters = new ArrayList<>();
-  private boolean raisingCeiling;
+  private List<Runnable> logWaiters = new ArrayList<>();
+  private boolean isRaisingMaxReadTimestamp;
 
   public ReadBarrier(LeaderContext context, LockService locks) {
     this.context = context;
     this.environment = context.environment;
     this.locks = locks;
     this.registry = locks.getRegistry();
-    context.expiry.setCutoffListener(this::wakeCeilingWaiters);
+    context.expiry.setCutoffListener(this::wakeLogWaiters);
   }
 
-  /** Waits until the applied log fixes the ceiling and the expiry cutoff for {@code timestamp}. */
-  void awaitCeiling(ShardMessage.Call call, long timestamp, Runnable continuation) {
-    awaitCeiling(call, timestamp, continuation, () -> {});
+  /**
+   * Waits until the applied log fixes the maximum read timestamp and the expiry cutoff for {@code
+   * timestamp}.
+   */
+  void awaitMaxReadTimestamp(ShardMessage.Call call, long timestamp, Runnable continuation) {
+    awaitMaxReadTimestamp(call, timestamp, continuation, () -> {});
   }
 
   /** Likewise, and runs {@code onRejected} if it rejects {@code call} instead. */
-  void awaitCeiling(
+  void awaitMaxReadTimestamp(
       ShardMessage.Call call, long timestamp, Runnable continuation, Runnable onRejected) {
-    long ceiling = context.state.getCeiling();
+    long maxReadTimestamp = context.state.getMaxReadTimestamp();
     long leadMicros =
         Math.max(
-            MIN_CEILING_LEAD_MICROS,
+            MIN_LEAD_MICROS,
             context.clock.getPhysicalMicros() + HybridClock.MAX_LEAD_MICROS - timestamp);
     // Raising it at half of the lead keeps a steady stream of reads from ever waiting.
-    if (!raisingCeiling && ceiling < timestamp + leadMicros / 2) {
-      raisingCeiling = true;
+    if (!isRaisingMaxReadTimestamp && maxReadTimestamp < timestamp + leadMicros / 2) {
+      isRaisingMaxReadTimestamp = true;
       context.log.appendCommand(
-          new ShardCommand.RaiseCeiling(timestamp + leadMicros),
+          new ShardCommand.RaiseMaxReadTimestamp(timestamp + leadMicros),
           () -> {
-            raisingCeiling = false;
-            wakeCeilingWaiters();
+            isRaisingMaxReadTimestamp = false;
+            wakeLogWaiters();
           });
     }
-    if (timestamp <= ceiling && context.expiry.isAppliedUpTo(timestamp)) {
+    if (timestamp <= maxReadTimestamp && context.expiry.isAppliedUpTo(timestamp)) {
       continuation.run();
-    } else if (ceilingWaiters.size() < MAX_CEILING_WAITERS) {
-      ceilingWaiters.add(() -> awaitCeiling(call, timestamp, continuation, onRejected));
+    } else if (logWaiters.size() < MAX_LOG_WAITERS) {
+      logWaiters.add(() -> awaitMaxReadTimestamp(call, timestamp, continuation, onRejected));
     } else {
       onRejected.run();
       environment.rejectCall(
           call,
           ErrorCode.OVERLOADED,
-          "has the limit of " + MAX_CEILING_WAITERS + " reads waiting for replication");
+          "has the limit of " + MAX_LOG_WAITERS + " reads waiting for replication");
     }
   }
 
@@ -242,9 +246,9 @@ public final class ReadBarrier {
     }
   }
 
-  private void wakeCeilingWaiters() {
-    List<Runnable> waiters = ceilingWaiters;
-    ceilingWaiters = new ArrayList<>();
+  private void wakeLogWaiters() {
+    List<Runnable> waiters = logWaiters;
+    logWaiters = new ArrayList<>();
     waiters.forEach(Runnable::run);
   }
 }

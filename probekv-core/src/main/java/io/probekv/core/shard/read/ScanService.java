@@ -508,7 +508,7 @@ public final class ScanService implements LeaderComponent {
    */
   private void awaitCommits(ShardMessage.Call call, long timestamp, Runnable continuation) {
     context.clock.observeTimestamp(timestamp);
-    barrier.awaitCeiling(
+    barrier.awaitMaxReadTimestamp(
         call, timestamp, () -> barrier.awaitWriters(call, List.of(), timestamp, continuation));
   }
 }

@@ -142,7 +142,7 @@ public final class SnapshotReader implements LeaderComponent {
     Runnable onAnswered = () -> pendingConfirmations.remove(callId);
     context.replica.confirmLeadership(
         () ->
-            barrier.awaitCeiling(
+            barrier.awaitMaxReadTimestamp(
                 confirm,
                 timestamp,
                 () -> {
@@ -177,7 +177,7 @@ public final class SnapshotReader implements LeaderComponent {
   }
 
   private void readKeysAt(ShardMessage.ReadSnapshot read, long timestamp) {
-    barrier.awaitCeiling(
+    barrier.awaitMaxReadTimestamp(
         read,
         timestamp,
         () ->

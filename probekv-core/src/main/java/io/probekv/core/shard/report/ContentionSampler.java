@@ -90,7 +90,7 @@ public final class ContentionSampler {
                   new ShardStats.Blocker(
                       txnId,
                       holder.getLabel(),
-                      lock.getKey().getHomeKey(),
+                      lock.getKey().getBaseKey(),
                       Math.max(
                           nowMs - holder.getCreatedMs(),
                           holder.getAge() > 0 ? (nowTimestamp - holder.getAge()) / 1000 : 0),
@@ -130,7 +130,7 @@ public final class ContentionSampler {
     long waitMs = backlog.waiterCount() * intervalMs;
     ShardTransaction holder = lock == null ? null : findBlocker(lock);
     return new ContentionReport(
-        backlog.key().getHomeKey(),
+        backlog.key().getBaseKey(),
         waitMs,
         nowMs - backlog.sinceMs(),
         unixMs,

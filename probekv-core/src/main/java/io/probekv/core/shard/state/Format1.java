@@ -30,7 +30,7 @@ final class Format1 {
       int firstSlot,
       int endSlot,
       long minStartTimestamp,
-      long ceiling,
+      long maxReadTimestamp,
       long maxTimestamp,
       long forgottenTimestamp,
       long earliestExpiry,
@@ -97,10 +97,10 @@ final class Format1 {
   }
 
   @Tag(4)
-  private record RaiseCeiling(@Fixed long timestamp) implements Command {
+  private record RaiseMaxReadTimestamp(@Fixed long timestamp) implements Command {
     @Override
     public ShardCommand upgrade() {
-      return new ShardCommand.RaiseCeiling(timestamp);
+      return new ShardCommand.RaiseMaxReadTimestamp(timestamp);
     }
   }
 
@@ -170,7 +170,7 @@ final class Format1 {
       commands.add(command.upgrade());
       if (command instanceof Prepare prepare) {
         timestamp = Math.max(timestamp, prepare.timestamp());
-      } else if (command instanceof RaiseCeiling raise) {
+      } else if (command instanceof RaiseMaxReadTimestamp raise) {
         timestamp = Math.max(timestamp, raise.timestamp());
       } else if (command instanceof RaiseMinStartTimestamp raise) {
         timestamp = Math.max(timestamp, raise.timestamp());
@@ -188,13 +188,13 @@ final class Format1 {
 
   static ShardMetadata decodeMetadata(byte[] bytes) {
     Metadata metadata = METADATA_CODEC.decode(bytes);
-    long timestamp = Math.max(metadata.maxTimestamp(), metadata.ceiling());
+    long timestamp = Math.max(metadata.maxTimestamp(), metadata.maxReadTimestamp());
     return new ShardMetadata(
         ShardMetadata.FORMAT_VERSION,
         metadata.firstSlot(),
         metadata.endSlot(),
         metadata.minStartTimestamp(),
-        metadata.ceiling(),
+        metadata.maxReadTimestamp(),
         timestamp,
         metadata.forgottenTimestamp(),
         Math.max(timestamp, ShardClock.INITIAL_TIME),

@@ -122,14 +122,14 @@ public sealed interface ShardCommand {
    * @param clockReading that command, in entries that were logged at cluster version 1
    */
   @Tag(4)
-  record RaiseCeiling(
+  record RaiseMaxReadTimestamp(
       @Fixed long timestamp,
       @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           @Nullable ServedSlots servedSlots,
       @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           @Nullable ClockReading clockReading)
       implements ShardCommand {
-    public RaiseCeiling(long timestamp) {
+    public RaiseMaxReadTimestamp(long timestamp) {
       this(timestamp, null, null);
     }
   }

@@ -43,7 +43,7 @@ public final class ShardState {
   private final FeedLog feed;
   private final int firstSlot;
   private int endSlot;
-  private long ceiling;
+  private long maxReadTimestamp;
   private long maxTimestamp;
   private long closedTimestamp;
   private ShardCommand.ClockReading clockReading = new ShardCommand.ClockReading(0, 0);
@@ -63,7 +63,7 @@ public final class ShardState {
     this.recordKeyWork = recordKeyWork;
     firstSlot = metadata.firstSlot();
     endSlot = metadata.endSlot();
-    ceiling = metadata.ceiling();
+    maxReadTimestamp = metadata.maxReadTimestamp();
     shardClock = new ShardClock(readMonotonicMicros, metadata.shardTime());
     data =
         new ShardData(
@@ -126,8 +126,8 @@ public final class ShardState {
     return endSlot;
   }
 
-  public long getCeiling() {
-    return ceiling;
+  public long getMaxReadTimestamp() {
+    return maxReadTimestamp;
   }
 
   public long getMaxTimestamp() {
@@ -205,8 +205,8 @@ public final class ShardState {
     } else if (command instanceof ShardCommand.RaiseMinStartTimestamp raise) {
       transactions.raiseMinStartTimestamp(raise.timestamp());
       observeTimestamp(transactions.getMinStartTimestamp());
-    } else if (command instanceof ShardCommand.RaiseCeiling raise) {
-      ceiling = Math.max(ceiling, raise.timestamp());
+    } else if (command instanceof ShardCommand.RaiseMaxReadTimestamp raise) {
+      maxReadTimestamp = Math.max(maxReadTimestamp, raise.timestamp());
       clockReading = Objects.requireNonNullElse(raise.clockReading(), clockReading);
     } else if (command instanceof ShardCommand.Expire expire) {
       observeLeaderClock(expire.cutoff().timestamp());
@@ -264,7 +264,7 @@ public final class ShardState {
         ShardMetadata.createInitial(
             split.splitSlot(),
             endSlot,
-            ceiling,
+            maxReadTimestamp,
             maxTimestamp,
             readShardTime(),
             getCutoff(),
@@ -304,7 +304,7 @@ public final class ShardState {
             firstSlot,
             endSlot,
             transactions.getMinStartTimestamp(),
-            ceiling,
+            maxReadTimestamp,
             maxTimestamp,
             transactions.getForgottenTimestamp(),
             readShardTime(),

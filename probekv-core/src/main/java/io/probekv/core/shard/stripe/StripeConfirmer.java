@@ -6,7 +6,7 @@ import io.probekv.core.stripe.StripeIndex;
 import java.util.List;
 
 /**
- * Confirms new stripes once every member of their home shard has logged them. Whichever replica
+ * Confirms new stripes once every member of their base shard has logged them. Whichever replica
  * survives an accepted loss then lists every stripe with a credit. See
  * journal/bugs/confirmed-stripes.md.
  */

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * the counter's stripes. It also drives the shard's planner and confirmer.
  */
 public final class StripeGuard implements LeaderComponent {
-  /** A prepared write that leaves the home key {@code key} only {@code stripeCount} stripes. */
+  /** A prepared write that leaves the base key {@code key} only {@code stripeCount} stripes. */
   private record PendingMerge(StripeWriter transaction, Key key, int stripeCount) {}
 
   private final LeaderContext context;
@@ -46,7 +46,7 @@ public final class StripeGuard implements LeaderComponent {
   private final StripeConfirmer confirmer;
 
   /**
-   * The undecided transactions that add stripes, by home key. Those stripes may have credits before
+   * The undecided transactions that add stripes, by base key. Those stripes may have credits before
    * this shard learns the outcome, so the key already counts as striped.
    */
   private final Map<Key, StripeWriter> pendingAdditions = new HashMap<>();
@@ -95,7 +95,7 @@ public final class StripeGuard implements LeaderComponent {
     return planner;
   }
 
-  /** Returns the home value of the striped {@code key}, or null after starting to load it. */
+  /** Returns the base value of the striped {@code key}, or null after starting to load it. */
   private @Nullable StripedCounter findCachedCounter(Key key) {
     if (data.isCached(key)) {
       return StoredCounters.decodeStriped(data.readLatest(key));
@@ -126,13 +126,13 @@ public final class StripeGuard implements LeaderComponent {
     }
     long number =
         StoredValues.getKind(stored) == ValueKind.STRIPED
-            ? StripedCounter.decodeValue(value).homeValue()
+            ? StripedCounter.decodeValue(value).baseValue()
             : Decimals.parseLong(value).orElseThrow();
-    return StripedCounter.isValidHomeValue(number) ? OptionalLong.of(number) : OptionalLong.empty();
+    return StripedCounter.isValidBaseValue(number) ? OptionalLong.of(number) : OptionalLong.empty();
   }
 
   /**
-   * The home value may then account for more credits of epoch 0 than {@code stripe} has, and would
+   * The base value may then account for more credits of epoch 0 than {@code stripe} has, and would
    * hide new ones. The counter's next put or merge gives the stripe its epochs.
    */
   private boolean mayHaveLostFirstMove(StripeValue stripe) {
@@ -221,13 +221,13 @@ public final class StripeGuard implements LeaderComponent {
     }
     if (write instanceof Write.Add add) {
       // Escrow may accept an add to a part, but only the whole counter can decline one.
-      return StripedCounter.canAddToHome(add)
+      return StripedCounter.canAddToBase(add)
           && table.getHeldMode(transaction.asLockOwner(), key) == LockMode.ADD;
     }
     return key.isStripe() || transaction.hasReadStripedKey(key);
   }
 
-  /** Only a home value that lists stripes can store epoch sums. */
+  /** Only a base value that lists stripes can store epoch sums. */
   private boolean canMoveCredits(StripeWriter transaction, Key key) {
     return table.getHeldMode(transaction.asLockOwner(), key) == LockMode.ADD
         && (key.isStripe() || stripeCounts.containsKey(key));
@@ -235,7 +235,7 @@ public final class StripeGuard implements LeaderComponent {
 
   /**
    * A stripe's shard may have lost a move of the credits of an earlier epoch, which must not move
-   * twice. A home value has sums only for its listed stripes, because a listing adds their totals.
+   * twice. A base value has sums only for its listed stripes, because a listing adds their totals.
    */
   private boolean isCurrentMove(Write.AddEpochSums move) {
     Key key = move.key();
@@ -245,7 +245,7 @@ public final class StripeGuard implements LeaderComponent {
         : sums.limitStripes(stripeCounts.getOrDefault(key, 0)).equals(sums);
   }
 
-  /** The home value and its pending adds must be within the bounds of a striped counter. */
+  /** The base value and its pending adds must be within the bounds of a striped counter. */
   private boolean canAddStripes(StripeWriter transaction, Write.AddStripes addition) {
     Key key = addition.key();
     byte[] stored = data.readLatest(key);
@@ -254,7 +254,7 @@ public final class StripeGuard implements LeaderComponent {
         && StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY
         && !hasPendingAddition(key)
         && stripeCounts.getOrDefault(key, 0) == addition.currentCount()
-        && StripedCounter.isValidHomeValue(readCounter.apply(key).orElse(Long.MAX_VALUE))
+        && StripedCounter.isValidBaseValue(readCounter.apply(key).orElse(Long.MAX_VALUE))
         && Objects.requireNonNull(table.findLock(key)).listHolds().stream()
             .allMatch(hold -> StripedCounter.isValidDelta(hold.getDelta()));
   }

@@ -64,9 +64,9 @@ final class CommitPlanner {
         ? new ReadOnlyCommit(transaction, requestId, CoordinatorOperation.OK)
         : new WriteCommit(
             sequence,
-            transaction.getSession().accessesStripes()
+            transaction.getSession().isInternal()
                 ? writes
-                : transaction.getContext().stripeHints().routeAdds(writes, sequence.getHomeKeys()),
+                : transaction.getContext().stripeHints().routeAdds(writes, sequence.getBaseKeys()),
             conditions);
   }
 

@@ -49,7 +49,7 @@ public final class CommitSequence {
   final long deadlineTimestamp;
 
   /** The counters whose stripes have refused an add of this commit. */
-  private Set<Key> homeKeys = Set.of();
+  private Set<Key> baseKeys = Set.of();
 
   private int blockedCount;
   private boolean isRepeated;
@@ -107,8 +107,8 @@ public final class CommitSequence {
     return fullRequest != null;
   }
 
-  Set<Key> getHomeKeys() {
-    return homeKeys;
+  Set<Key> getBaseKeys() {
+    return baseKeys;
   }
 
   boolean isRepeated() {
@@ -140,7 +140,7 @@ public final class CommitSequence {
       nextStep = () -> attempt.createRepetition().start(null);
     } else if (blockedKey != null) {
 
-      nextStep = () -> lockKeysAndAttempt(List.of(blockedKey.getHomeKey()));
+      nextStep = () -> lockKeysAndAttempt(List.of(blockedKey.getBaseKey()));
     } else {
       vote.refusedKeys().stream().filter(Key::isStripe).forEach(this::avoidStripes);
       List<Key> counters = vote.refusedKeys().stream().filter(key -> !key.isStripe()).toList();
@@ -154,15 +154,15 @@ public final class CommitSequence {
   }
 
   private void avoidStripes(Key stripe) {
-    homeKeys = homeKeys.isEmpty() ? new HashSet<>() : homeKeys;
-    homeKeys.add(stripe.getHomeKey());
-    transaction.getContext().stripeHints().removeHint(stripe.getHomeKey());
+    baseKeys = baseKeys.isEmpty() ? new HashSet<>() : baseKeys;
+    baseKeys.add(stripe.getBaseKey());
+    transaction.getContext().stripeHints().removeHint(stripe.getBaseKey());
   }
 
   /** Locks {@code keys} and the counters whose whole value the commit needs, and plans it. */
   private void lockKeysAndAttempt(List<Key> keys) {
     List<Key> counters =
-        transaction.getSession().accessesStripes()
+        transaction.getSession().isInternal()
             ? List.of()
             : CommitPlanner.listKeysToGather(transaction, request);
     if (keys.isEmpty() && counters.isEmpty()) {

@@ -57,7 +57,7 @@ final class Withdrawal extends CoordinatorOperation {
   @Override
   public List<LockIntent> listIntents() {
     return attempt.listLocksExcept(
-        reservedAdd == null ? List.of() : List.of(reservedAdd.key().getHomeKey()));
+        reservedAdd == null ? List.of() : List.of(reservedAdd.key().getBaseKey()));
   }
 
   private void reserveAdd(Write.Add add) {

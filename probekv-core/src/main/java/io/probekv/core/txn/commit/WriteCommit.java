@@ -73,8 +73,7 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
     this.conditions = conditions;
     logicalWrites =
         LogicalWrites.compareWrites(
-            transaction.getSession().accessesStripes() ? List.of() : sequence.request.writes(),
-            writes);
+            transaction.getSession().isInternal() ? List.of() : sequence.request.writes(), writes);
     readShardTimestamps = new Int2LongOpenHashMap(locks.getTokens().size());
   }
 
@@ -105,12 +104,12 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
 
   /**
    * Returns the locks of this attempt, other than those on {@code requestedKeys}. A stripe may be
-   * merged at any time, so its home key stands for it. Whoever reads a stripe holds that too.
+   * merged at any time, so its base key stands for it. Whoever reads a stripe holds that too.
    */
   List<LockIntent> listLocksExcept(List<Key> requestedKeys) {
     Map<Key, LockIntent> intents = new LinkedHashMap<>();
     for (Write write : writes) {
-      Key key = write.key().getHomeKey();
+      Key key = write.key().getBaseKey();
       Write.Add add = write.asAdd();
       if (add != null) {
         intents.put(key, new LockIntent(key, LockMode.ADD, add.delta(), add.floor()));
@@ -221,7 +220,7 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
     if (decline != null) {
       // The shard has kept its read locks, which the decline must confirm.
       readShardTimestamps.put(shardId, 0);
-    } else if (transaction.getSession().accessesStripes()) {
+    } else if (transaction.getSession().isInternal()) {
       reportAbort(transaction.createFailure(ErrorCode.ABORTED, "the counter is in use or changed"));
     } else {
       transaction.markWithdrawn(this);

@@ -82,20 +82,19 @@ public final class ShardLinks {
 
     /** The longer the queueing delays, the later a missing answer counts as a failure. */
     public void recordCall() {
-      health.recordRequest(getAllowanceMs(), runningMs);
+      health.recordRequest(getTimeoutExtensionMs(), runningMs);
     }
 
     /** Returns how much this server's or the leader's queueing may delay an answer. */
-    long getAllowanceMs() {
+    long getTimeoutExtensionMs() {
       DelayReport report = reportsByServer.get(router.getLeader(shardId));
       long reportedMicros = report == null || runningMs >= report.expiryMs ? 0 : report.delayMicros;
-      return Math.max(
-          loop.getCongestionAllowanceMs(), Loop.computeCongestionAllowanceMs(reportedMicros));
+      return Math.max(loop.getTimeoutExtensionMs(), Loop.computeTimeoutExtensionMs(reportedMicros));
     }
 
     /** Returns how much longer to wait before repeating a call or a search. */
     public long getBackoffMs() {
-      return Math.max(getAllowanceMs(), loop.getRepairBackoffMs());
+      return Math.max(getTimeoutExtensionMs(), loop.getRepairBackoffMs());
     }
 
     /** Returns how much later than usual the shard's next report of a queued call is due. */

@@ -69,9 +69,12 @@ public abstract class CoordinatorOperation extends PendingRequest {
     return startCall(message, serverId, false);
   }
 
-  /** Returns whether shards may refuse or defer its next lock. A restripe relieves their load. */
+  /**
+   * Returns whether shards may refuse or defer its next lock. An internal transaction relieves
+   * their load.
+   */
   protected final boolean isSubjectToAdmission() {
-    return locks.getTokens().isEmpty() && !transaction.getSession().accessesStripes();
+    return locks.getTokens().isEmpty() && !transaction.getSession().isInternal();
   }
 
   /** Tells the deadlock detector of a call that takes locks, and returns how the call waits. */

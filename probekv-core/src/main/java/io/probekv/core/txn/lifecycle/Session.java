@@ -23,7 +23,7 @@ public abstract class Session implements ReplySink {
   private final TransactionTable table;
   private final ReplySink connection;
   private final ClientOrigin origin;
-  private final boolean accessesStripes;
+  private final boolean isInternal;
   private final Long2ObjectOpenHashMap<Transaction> transactionsByHandle =
       new Long2ObjectOpenHashMap<>();
 
@@ -39,12 +39,12 @@ public abstract class Session implements ReplySink {
   private boolean closed;
 
   protected Session(
-      TransactionTable table, ReplySink connection, ClientOrigin origin, boolean accessesStripes) {
+      TransactionTable table, ReplySink connection, ClientOrigin origin, boolean isInternal) {
     this.context = table.getContext();
     this.table = table;
     this.connection = connection;
     this.origin = origin;
-    this.accessesStripes = accessesStripes;
+    this.isInternal = isInternal;
   }
 
   /** Charges its transactions to a connection that has several sessions. */
@@ -88,9 +88,12 @@ public abstract class Session implements ReplySink {
     recordsDuration = false;
   }
 
-  /** Returns whether its requests read and write the parts of striped counters, not their sums. */
-  public boolean accessesStripes() {
-    return accessesStripes;
+  /**
+   * Returns whether it runs the server's own transactions, which bypass admission control and
+   * access stored keys that no client may.
+   */
+  public boolean isInternal() {
+    return isInternal;
   }
 
   /** Returns whether its reads return only {@link Limits#TRUNCATED_VALUE_BYTES} of each value. */
@@ -217,7 +220,7 @@ public abstract class Session implements ReplySink {
             ? table.findRefusal(options.timeoutMs())
             : Reply.Failure.of(ErrorCode.ERR, problem);
     refusal = refusal == null ? quota.findRefusal(context, table.getOpenCount()) : refusal;
-    if (refusal == null || (accessesStripes && refusal.code() == ErrorCode.OVERLOADED)) {
+    if (refusal == null || (isInternal && refusal.code() == ErrorCode.OVERLOADED)) {
       return table.createTransaction(this, options, sink);
     }
     context.metrics().recordFailure(refusal.code());

@@ -6,7 +6,6 @@ import io.probekv.core.flow.StartRateLimiter;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.txn.context.CoordinatorContext;
 import io.probekv.core.txn.context.ShardLinks;
-import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;

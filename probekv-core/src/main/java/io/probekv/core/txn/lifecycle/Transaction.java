@@ -267,8 +267,9 @@ public final class Transaction extends TrackedTransaction {
     }
     if (admitted) {
       runRequest(request);
-    } else if (session.accessesStripes()) {
-      // A restripe relieves an overloaded loop, so it must not wait for the overload to end.
+    } else if (session.isInternal()) {
+      // An internal transaction relieves an overloaded loop, so it must not wait for the overload
+      // to end.
       table.admitTransaction(this);
     } else if (requests.size() == 1) {
       table.enqueueTransaction(this);

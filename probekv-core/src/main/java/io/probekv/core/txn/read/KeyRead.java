@@ -36,7 +36,7 @@ abstract class KeyRead extends CoordinatorOperation {
 
   private final List<Key> requestedKeys;
   private byte[][] values;
-  private @Nullable Reply homeReply;
+  private @Nullable Reply baseReply;
   private @Nullable StripeGather gather;
   private byte[] kinds = ValueKind.ALL_PLAIN;
   private long[] ttlsMs = TxnReply.Values.NO_TTLS;
@@ -71,7 +71,7 @@ abstract class KeyRead extends CoordinatorOperation {
     if (gather == null) {
       return false;
     }
-    homeReply = createReply();
+    baseReply = createReply();
     selectKeys(gather.getStripeKeys());
     return true;
   }
@@ -79,7 +79,7 @@ abstract class KeyRead extends CoordinatorOperation {
   /** Discards all values, so that the requested keys can be read again. */
   final void selectRequestedKeys() {
     gather = null;
-    homeReply = null;
+    baseReply = null;
     valueBytes = 0;
     selectKeys(requestedKeys);
   }
@@ -176,8 +176,8 @@ abstract class KeyRead extends CoordinatorOperation {
   }
 
   final Reply createReply() {
-    return homeReply != null
-        ? homeReply
+    return baseReply != null
+        ? baseReply
         : new TxnReply.Values(
             Arrays.asList(values),
             firstKeyServerId,

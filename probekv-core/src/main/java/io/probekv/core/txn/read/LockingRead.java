@@ -69,7 +69,7 @@ public final class LockingRead extends KeyRead {
     intents.addAll(LockIntent.createForKeys(keys.subList(nextIndex, keys.size()), mode));
     if (stripeLocks != null && stripeLocks.hasReleasedLocks()) {
       intents.addAll(LockIntent.createForKeys(keys, mode));
-    } else if (!transaction.getSession().accessesStripes()) {
+    } else if (!transaction.getSession().isInternal()) {
       intents.addAll(LockIntent.createForKeys(listKnownStripes(), mode));
     }
     return intents;
@@ -174,7 +174,7 @@ public final class LockingRead extends KeyRead {
       locks.addGatheredCounters(sumStripes());
     } else {
       recordKinds();
-      if (!transaction.getSession().accessesStripes() && trySelectStripes()) {
+      if (!transaction.getSession().isInternal() && trySelectStripes()) {
         lockStripes();
         return;
       }

@@ -29,9 +29,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the transactions that add stripes to a counter, move their values home, and merge them. Only
- * a merge, or a move of all credits, blocks adds. A request that fails is dropped, because its
- * sender repeats it.
+ * Runs the transactions that add stripes to a counter, move their values to the base key, and merge
+ * them. Only a merge, or a move of all credits, blocks adds. A request that fails is dropped,
+ * because its sender repeats it.
  *
  * <p>A transaction that a participant leaves in doubt would block the counter's reads. So each
  * first reads its stripes without locks, which proves that every participant has a leader.
@@ -126,10 +126,10 @@ public final class Restriper {
       commitWrites(OPTIONS, List.copyOf(moves));
     }
 
-    private void lockStripes(TxnReply.Values home) {
+    private void lockStripes(TxnReply.Values base) {
       StripedCounter counter =
-          home.getKind(0) == ValueKind.STRIPED
-              ? StripedCounter.decodeValue(Objects.requireNonNull(home.values().get(0)))
+          base.getKind(0) == ValueKind.STRIPED
+              ? StripedCounter.decodeValue(Objects.requireNonNull(base.values().get(0)))
               : null;
       if (counter == null || counter.stripeCount() <= keptCount) {
         commitWrites(null, List.of());
@@ -204,7 +204,7 @@ public final class Restriper {
   private final Set<Key> runningKeys = new HashSet<>();
   private long lastHandle;
 
-  /** {@code session} runs a request, and must access stripes. */
+  /** {@code session} runs a request, and must be internal. */
   public Restriper(CoordinatorContext context, BiConsumer<TxnRequest, ReplySink> session) {
     this.context = context;
     this.session = session;

@@ -110,7 +110,7 @@ public final class StripeLocks {
   private long computeHoldTimeoutMs() {
     return (MIN_HOLD_TIMEOUT_MS
             + GRANT_TIME_FACTOR * medianGrantMs
-            + context.loop().getCongestionAllowanceMs())
+            + context.loop().getTimeoutExtensionMs())
         << Math.min(repetitionCount, MAX_TIMEOUT_DOUBLINGS);
   }
 }

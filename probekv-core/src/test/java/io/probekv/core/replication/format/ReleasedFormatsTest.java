@@ -79,6 +79,6 @@ class ReleasedFormatsTest {
     String hex = "ff000114030204000000000000000511000000000000000601020101";
     assertThat(ShardCommand.Batch.CODEC.decode(HexFormat.of().parseHex(hex)).commands())
         .containsExactly(
-            new ShardCommand.RaiseCeiling(5), new ShardCommand.CloseTimestamp(6, true));
+            new ShardCommand.RaiseMaxReadTimestamp(5), new ShardCommand.CloseTimestamp(6, true));
   }
 }

@@ -23,7 +23,8 @@ class Format2Test {
   @Test
   void entryKeepsItsCommandsAndItsLockedKey() {
     assertThat(ShardCommand.Batch.decodeEntry(HexFormat.of().parseHex(ENTRY)).commands())
-        .containsExactly(new ShardCommand.RaiseCeiling(9), new ShardCommand.Expire(CUTOFF));
+        .containsExactly(
+            new ShardCommand.RaiseMaxReadTimestamp(9), new ShardCommand.Expire(CUTOFF));
     assertThat(CUTOFF.isExpired(LOCKED_KEY, 50)).isFalse();
     assertThat(CUTOFF.isExpired(Key.of("other"), 50)).isTrue();
   }

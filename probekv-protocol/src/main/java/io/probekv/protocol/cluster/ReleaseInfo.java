@@ -4,9 +4,9 @@ import io.probekv.protocol.wire.ClusterVersions;
 import org.jspecify.annotations.Nullable;
 
 /** A binary, with the inclusive range of cluster versions that it supports. */
-public record Release(String name, int oldestVersion, int newestVersion) {
-  public static Release getCurrent() {
-    return new Release(
+public record ReleaseInfo(String name, int oldestVersion, int newestVersion) {
+  public static ReleaseInfo getCurrent() {
+    return new ReleaseInfo(
         ClusterVersions.getReleaseName(),
         ClusterVersions.getOldestSupported(),
         ClusterVersions.getNewestSupported());

@@ -18,7 +18,7 @@ import java.util.List;
  * finds no member to form a quorum with. The records reach later replicas through recovery replies,
  * appends, vote replies, snapshots and forks. See journal/decisions/incarnation-fencing.md.
  */
-public final class Fencing {
+public final class IncarnationFencing {
   /** Learns at once that a disk has been replaced. */
   public interface Listener {
     /** The earlier votes and acknowledgements of the server of {@code successor} must not count. */
@@ -37,7 +37,7 @@ public final class Fencing {
   private int pendingSyncCount;
   private boolean isClosed;
 
-  Fencing(
+  IncarnationFencing(
       HostContext context,
       int groupId,
       HardStateStore hardStateStore,
