@@ -54,7 +54,7 @@ Each script kept its heap, compiler, reply timeout and limits, as explicit argum
 
 ## Set-ups
 
-`probekv transfer-leader` replaces two retry loops and seven assumptions about elections. The harness sends it only if the leader is wrong.
+`probekv transfer-leader` replaces a retry loop and eight assumptions about elections. The harness sends it only if the leader is wrong.
 It is one request to the placement leader and one directive, at any cluster size.
 
 | Pause points | Assessment |
