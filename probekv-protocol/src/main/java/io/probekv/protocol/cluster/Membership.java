@@ -37,7 +37,8 @@ public record Membership(
 
   /**
    * Returns whether the membership is joint although no voter leaves. Its quorums are the usual
-   * majorities, but no learner is promoted until one of them has committed another membership.
+   * majorities, but no learner is promoted until one of them has committed another membership. Only
+   * release 1.1.0 created one.
    */
   public boolean isPromotionBarrier() {
     return isJoint() && stayingVoters.equals(voters);

@@ -3,7 +3,6 @@ package io.probekv.core.placement.planner;
 import io.probekv.core.placement.PlacementSettings;
 import io.probekv.core.placement.map.IndexedMap;
 import io.probekv.core.runtime.Loop;
-import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.PlacementMessage;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -182,9 +181,6 @@ public final class ActionTable {
         || loop.getMonotonicMs() >= move.deadlineMs()
         || (move.receiverId() != 0 && !reports.canReceiveReplicas(move.receiverId()))
         || isMissingTargetVoter(move, group)
-        // A promotion has committed since the plan. No leader would undo the first one.
-        || move.targetReplicas().size()
-            < Math.min(ClusterMap.REPLICATION_FACTOR, group.replicas().size())
         || !reports.hasRunningMajority(group);
   }
 

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Starts moves for groups that lack a replica, have a surplus one, have too many in one zone, or
- * have one on a server that is dead or leaving.
+ * Starts moves for groups that have a surplus replica, have too many in one zone, or have one on a
+ * server that is dead or leaving.
  *
  * <p>Zones are counted from the membership, not from liveness. With three zones a replica is
  * therefore rebuilt only in its own zone, and the loss of a zone moves nothing.
@@ -81,9 +81,8 @@ public final class RepairPlanner {
     List<Integer> unreplaced = sortByPreference(group);
     unreplaced.removeAll(target);
     unreplaced.sort(Comparator.comparing(id -> !canAddReplica(target, id)));
-    int missingCount =
-        Math.min(ClusterMap.REPLICATION_FACTOR, group.replicas().size()) - target.size();
-    target.addAll(0, unreplaced.subList(0, Math.max(0, missingCount)));
+    int missingCount = ClusterMap.REPLICATION_FACTOR - target.size();
+    target.addAll(0, unreplaced.subList(0, missingCount));
     if (!ActionTable.hasOnlyVoters(group, target)) {
       load.applyAction(
           group, () -> actions.startMove(group, target, "repair", describeDefect(group)));
@@ -95,7 +94,7 @@ public final class RepairPlanner {
         .filter(id -> !reports.canKeepReplicas(id))
         .findFirst()
         .map(id -> "server " + id + (reports.isUp(id) ? " is leaving" : " is down"))
-        .orElse("its members are too few, too many or in too few zones");
+        .orElse("its members are too many, or in too few zones");
   }
 
   private boolean canAddReplica(List<Integer> replicas, int serverId) {

@@ -69,23 +69,11 @@ public final class MembershipChanger {
       return false;
     }
     replicator.addSender(serverId);
-    List<Integer> learners = addServer(membership.learners(), serverId);
     proposeMembership(
         membership.voters(),
-        learners,
-        membership.isJoint()
-            ? membership.stayingVoters()
-            : chooseStayingVoters(membership.voters(), learners));
+        addServer(membership.learners(), serverId),
+        membership.stayingVoters());
     return true;
-  }
-
-  /**
-   * Returns all {@code voters} where a recovery must be able to rule out a promotion. A leader of
-   * any release commits the end of a joint membership first. See journal/bugs/promotion-barrier.md.
-   */
-  private List<Integer> chooseStayingVoters(List<Integer> voters, List<Integer> learners) {
-    boolean needsBarrier = voters.size() == 2;
-    return needsBarrier && !learners.isEmpty() ? voters : List.of();
   }
 
   /** Returns the index of this term's entry with {@code incarnation}, which it appends once. */
@@ -113,14 +101,10 @@ public final class MembershipChanger {
     List<Integer> voters = membership.voters();
     boolean isReplacement =
         voters.size() == ClusterMap.REPLICATION_FACTOR && membership.isVoter(outgoingId);
-    List<Integer> newVoters = addServer(voters, serverId);
-    List<Integer> learners = removeServer(membership.learners(), serverId);
     proposeMembership(
-        newVoters,
-        learners,
-        isReplacement
-            ? removeServer(voters, outgoingId)
-            : chooseStayingVoters(newVoters, learners));
+        addServer(voters, serverId),
+        removeServer(membership.learners(), serverId),
+        isReplacement ? removeServer(voters, outgoingId) : List.of());
     LOGGER.info(
         "Server {} promotes learner {} of group {}",
         state.context().serverId,
