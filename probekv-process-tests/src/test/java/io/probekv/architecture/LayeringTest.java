@@ -1,5 +1,8 @@
 package io.probekv.architecture;
 
+import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
@@ -35,6 +38,7 @@ final class LayeringTest {
           Map.entry("feed", Set.of("storage")),
           Map.entry("flow", Set.of("collection")),
           Map.entry("stripe", Set.of("collection", "runtime", "storage")),
+          Map.entry("legacy", Set.of("expiry", "replication", "shard", "storage")),
           Map.entry("lock", Set.of("runtime")),
           Map.entry("deadlock", Set.of("flow", "lock", "runtime")),
           Map.entry("replication", Set.of("flow", "runtime", "storage")),
@@ -68,6 +72,7 @@ final class LayeringTest {
                   "storage",
                   "stripe",
                   "txn")));
+  private static final String LEGACY_PACKAGE = "io.probekv.core.legacy";
   private static final String[] DETERMINISTIC_PACKAGES = {
     "io.probekv.core..", "io.probekv.protocol..", "io.probekv.resp.."
   };
@@ -108,8 +113,26 @@ final class LayeringTest {
             "server.(*)..",
             "server.(**)",
             "bench.(**)")) {
-      slices().matching("io.probekv." + pattern).should().beFreeOfCycles().check(CLASSES);
+      slices()
+          .matching("io.probekv." + pattern)
+          .should()
+          .beFreeOfCycles()
+          .ignoreDependency(alwaysTrue(), resideInAPackage(LEGACY_PACKAGE))
+          .check(CLASSES);
     }
+  }
+
+  /** A reader of an old format builds the record that calls it, so the other rules ignore it. */
+  @Test
+  void onlyStoredRecordsUseTheReadersOfOldFormats() {
+    classes()
+        .that()
+        .resideInAPackage(LEGACY_PACKAGE)
+        .should()
+        .onlyHaveDependentClassesThat()
+        .haveNameMatching(
+            ".*\\.(legacy\\.\\w+|EntryTypes|HardState|ReplicaRecord|ShardCommand|ShardMetadata)(\\$.*)?")
+        .check(CLASSES);
   }
 
   @Test
@@ -122,7 +145,7 @@ final class LayeringTest {
       }
       origin.getDirectDependenciesFromSelf().stream()
           .map(dependency -> findCorePackage(dependency.getTargetClass()))
-          .filter(name -> name != null && !name.equals(originPackage))
+          .filter(name -> name != null && !name.equals(originPackage) && !name.equals("legacy"))
           .forEach(
               dependenciesByPackage.computeIfAbsent(originPackage, name -> new HashSet<>())::add);
     }

@@ -1,5 +1,6 @@
 package io.probekv.core.replication.format;
 
+import io.probekv.core.legacy.ReplicaFormat1;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogEntry;
@@ -28,7 +29,7 @@ public final class EntryTypes {
   public static @Nullable Membership findMembership(LogEntry entry) {
     return switch (entry.type()) {
       case MEMBERSHIP -> MEMBERSHIP_CODEC.decode(entry.payload());
-      case FORMAT_1_MEMBERSHIP -> Format1.decodeMembership(entry.payload());
+      case FORMAT_1_MEMBERSHIP -> ReplicaFormat1.decodeMembership(entry.payload());
       default -> null;
     };
   }

@@ -1,5 +1,6 @@
 package io.probekv.core.replication.format;
 
+import io.probekv.core.legacy.ReplicaFormat1;
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.wire.ClusterVersions;
@@ -41,7 +42,7 @@ public record HardState(
   /** The replica may have voted in this term before it lost its disk. No server has this id. */
   static final int NO_VOTE_LEFT = Integer.MAX_VALUE;
 
-  static final int VERSION = 2;
+  public static final int VERSION = 2;
   private static final Codec<HardState> CODEC = Codec.of(HardState.class);
   private static final Comparator<RaftMessage.Removed> REMOVAL_ORDER =
       Comparator.comparingLong(RaftMessage.Removed::lossEpoch)
@@ -51,7 +52,7 @@ public record HardState(
 
   public static HardState decode(byte[] bytes) {
     return StoredFormats.readVersion(CODEC, bytes) == 1
-        ? Format1.decodeHardState(bytes)
+        ? ReplicaFormat1.decodeHardState(bytes)
         : StoredFormats.decodeVersioned(CODEC, VERSION, "hard state", bytes);
   }
 

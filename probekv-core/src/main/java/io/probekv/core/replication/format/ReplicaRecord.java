@@ -1,5 +1,6 @@
 package io.probekv.core.replication.format;
 
+import io.probekv.core.legacy.ReplicaFormat1;
 import io.probekv.core.replication.CopyEditor.SkippedSplit;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.Store;
@@ -52,7 +53,7 @@ public record ReplicaRecord(
    */
   public record RetainedCopy(long appliedIndex, long timestamp, List<SkippedSplit> splits) {}
 
-  static final int VERSION = 2;
+  public static final int VERSION = 2;
   private static final Codec<ReplicaRecord> CODEC = Codec.of(ReplicaRecord.class);
 
   /** No group has this id, so records are outside every snapshot and one scan lists them. */
@@ -104,7 +105,7 @@ public record ReplicaRecord(
 
   static ReplicaRecord decode(byte[] bytes) {
     return StoredFormats.readVersion(CODEC, bytes) == 1
-        ? Format1.decodeRecord(bytes)
+        ? ReplicaFormat1.decodeRecord(bytes)
         : StoredFormats.decodeVersioned(CODEC, VERSION, "replica record", bytes);
   }
 

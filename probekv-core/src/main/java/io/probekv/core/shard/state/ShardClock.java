@@ -10,9 +10,9 @@ import java.util.function.LongSupplier;
  * back to a lower bound on that leader's, so it is never ahead of the clock of a write that it has
  * applied. The time for which no replica runs is therefore not counted.
  */
-final class ShardClock {
+public final class ShardClock {
   /** The time of a new shard. It is positive, so that 0 can mean no reading. */
-  static final long INITIAL_TIME = 1;
+  public static final long INITIAL_TIME = 1;
 
   /** The rates of two servers' monotonic clocks differ by at most one part in this many. */
   private static final long DRIFT_DIVISOR = 1000;

@@ -1,6 +1,8 @@
 package io.probekv.core.shard.state;
 
 import io.probekv.core.expiry.ExpiryCutoff;
+import io.probekv.core.legacy.ShardFormat1;
+import io.probekv.core.legacy.ShardFormat2;
 import io.probekv.core.replication.ForkIncarnations;
 import io.probekv.core.shard.data.RetainedSnapshot;
 import io.probekv.protocol.Key;
@@ -25,7 +27,7 @@ public sealed interface ShardCommand {
     public static final Codec<Batch> CODEC = Codec.of(Batch.class);
 
     public Batch {
-      if (formatVersion != Format2.VERSION) {
+      if (formatVersion != ShardFormat2.VERSION) {
         ShardMetadata.requireKnownVersion(formatVersion);
       }
     }
@@ -36,9 +38,9 @@ public sealed interface ShardCommand {
 
     /** Decodes a log entry of this or an earlier format. */
     public static Batch decodeEntry(byte[] entry) {
-      return Format1.hasVersion(entry)
-          ? Format1.decodeBatch(entry)
-          : Format2.upgradeBatch(CODEC.decode(entry));
+      return ShardFormat1.hasVersion(entry)
+          ? ShardFormat1.decodeBatch(entry)
+          : ShardFormat2.upgradeBatch(CODEC.decode(entry));
     }
   }
 
@@ -171,7 +173,7 @@ public sealed interface ShardCommand {
 
   /** Occurs only in entries of format 2, and is decoded as an {@link Expire}. */
   @Tag(7)
-  record Format2Expire(Format2.Cutoff cutoff) implements ShardCommand {}
+  record Format2Expire(ShardFormat2.Cutoff cutoff) implements ShardCommand {}
 
   /** Sets the change feed's retention, or renews the lease {@code leaseId}. 0 removes either. */
   @Tag(16)

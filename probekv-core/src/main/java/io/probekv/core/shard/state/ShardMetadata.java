@@ -1,6 +1,8 @@
 package io.probekv.core.shard.state;
 
 import io.probekv.core.expiry.ExpiryCutoff;
+import io.probekv.core.legacy.ShardFormat1;
+import io.probekv.core.legacy.ShardFormat2;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreWriter;
@@ -12,7 +14,7 @@ import java.util.List;
 import java.util.Objects;
 
 /** A shard's state apart from its keys and commit outcomes, as a checkpoint stores it. */
-record ShardMetadata(
+public record ShardMetadata(
     int formatVersion,
     int firstSlot,
     int endSlot,
@@ -32,12 +34,12 @@ record ShardMetadata(
         List<ShardCommand.ServedSlots> servedSlots,
     @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
         List<Long> exemptStartTimestamps) {
-  static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 3;
   static final String DIRECTORY = "shard";
 
   private static final Codec<ShardMetadata> CODEC = Codec.of(ShardMetadata.class);
 
-  ShardMetadata {
+  public ShardMetadata {
     requireKnownVersion(formatVersion);
   }
 
@@ -82,10 +84,12 @@ record ShardMetadata(
   static ShardMetadata readFrom(Store store, int shardId) {
     byte[] bytes =
         Objects.requireNonNull(store.get(getStoreKey(shardId)), "no metadata for shard " + shardId);
-    if (Format1.hasVersion(bytes)) {
-      return Format1.decodeMetadata(bytes);
+    if (ShardFormat1.hasVersion(bytes)) {
+      return ShardFormat1.decodeMetadata(bytes);
     }
-    return Format2.hasVersion(bytes) ? Format2.decodeMetadata(bytes) : CODEC.decode(bytes);
+    return ShardFormat2.hasVersion(bytes)
+        ? ShardFormat2.decodeMetadata(bytes)
+        : CODEC.decode(bytes);
   }
 
   void writeTo(StoreWriter writer, int shardId) {

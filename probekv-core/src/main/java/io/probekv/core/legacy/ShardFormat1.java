@@ -1,6 +1,9 @@
-package io.probekv.core.shard.state;
+package io.probekv.core.legacy;
 
 import io.probekv.core.expiry.ExpiryCutoff;
+import io.probekv.core.shard.state.ShardClock;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.core.shard.state.ShardMetadata;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.ValueKind;
@@ -18,7 +21,7 @@ import java.util.List;
  * <p>Format 1 measured expiry in timestamps, so the shard time continues from the last one stored.
  */
 @SuppressWarnings("UnusedNestedClass") // The codec finds the variants by reflection.
-final class Format1 {
+public final class ShardFormat1 {
   private static final int VERSION = 1;
   private static final Codec<Batch> BATCH_CODEC = Codec.of(Batch.class);
   private static final Codec<Metadata> METADATA_CODEC = Codec.of(Metadata.class);
@@ -156,14 +159,14 @@ final class Format1 {
     }
   }
 
-  private Format1() {}
+  private ShardFormat1() {}
 
   /** Returns whether the log entry or metadata in {@code bytes} starts with this version. */
-  static boolean hasVersion(byte[] bytes) {
+  public static boolean hasVersion(byte[] bytes) {
     return bytes.length > 0 && bytes[0] == VERSION;
   }
 
-  static ShardCommand.Batch decodeBatch(byte[] entry) {
+  public static ShardCommand.Batch decodeBatch(byte[] entry) {
     List<ShardCommand> commands = new ArrayList<>();
     long timestamp = 0;
     for (Command command : BATCH_CODEC.decode(entry).commands()) {
@@ -186,7 +189,7 @@ final class Format1 {
     return new ExpiryCutoff(timestamp, timestamp, List.of());
   }
 
-  static ShardMetadata decodeMetadata(byte[] bytes) {
+  public static ShardMetadata decodeMetadata(byte[] bytes) {
     Metadata metadata = METADATA_CODEC.decode(bytes);
     long timestamp = Math.max(metadata.maxTimestamp(), metadata.maxReadTimestamp());
     return new ShardMetadata(

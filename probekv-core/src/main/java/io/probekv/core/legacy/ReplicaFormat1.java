@@ -1,5 +1,7 @@
-package io.probekv.core.replication.format;
+package io.probekv.core.legacy;
 
+import io.probekv.core.replication.format.HardState;
+import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.peer.LogPosition;
@@ -10,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the replication records of stored format 1. */
-final class Format1 {
+public final class ReplicaFormat1 {
   private static final Codec<StoredMembership> MEMBERSHIP_CODEC = Codec.of(StoredMembership.class);
   private static final Codec<StoredHardState> HARD_STATE_CODEC = Codec.of(StoredHardState.class);
   private static final Codec<StoredRecord> RECORD_CODEC = Codec.of(StoredRecord.class);
@@ -46,13 +48,13 @@ final class Format1 {
       @Fixed long creationContinuityId,
       @Nullable List<KeyRange> partialRanges) {}
 
-  private Format1() {}
+  private ReplicaFormat1() {}
 
-  static Membership decodeMembership(byte[] bytes) {
+  public static Membership decodeMembership(byte[] bytes) {
     return MEMBERSHIP_CODEC.decode(bytes).convert();
   }
 
-  static HardState decodeHardState(byte[] bytes) {
+  public static HardState decodeHardState(byte[] bytes) {
     StoredHardState old = HARD_STATE_CODEC.decode(bytes);
     StoredTombstone tombstone = old.tombstone();
     return new HardState(
@@ -71,7 +73,7 @@ final class Format1 {
         null);
   }
 
-  static ReplicaRecord decodeRecord(byte[] bytes) {
+  public static ReplicaRecord decodeRecord(byte[] bytes) {
     StoredRecord old = RECORD_CODEC.decode(bytes);
     return new ReplicaRecord(
         ReplicaRecord.VERSION,

@@ -1,6 +1,8 @@
-package io.probekv.core.shard.state;
+package io.probekv.core.legacy;
 
 import io.probekv.core.expiry.ExpiryCutoff;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.core.shard.state.ShardMetadata;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.stripe.StripedKey;
 import io.probekv.protocol.wire.Codec;
@@ -11,8 +13,8 @@ import java.util.List;
  * Reads the log entries and metadata of shard format 2, whose cutoffs name locked keys without
  * their expiry times. These declarations must never change.
  */
-public final class Format2 {
-  static final int VERSION = 2;
+public final class ShardFormat2 {
+  public static final int VERSION = 2;
 
   private static final Codec<Metadata> METADATA_CODEC = Codec.of(Metadata.class);
 
@@ -44,18 +46,19 @@ public final class Format2 {
       List<ShardCommand.Outcome> unloggedOutcomes,
       List<ShardCommand.Fence> fences) {}
 
-  private Format2() {}
+  private ShardFormat2() {}
 
   /** Returns whether the metadata in {@code bytes} starts with this version. */
-  static boolean hasVersion(byte[] bytes) {
+  public static boolean hasVersion(byte[] bytes) {
     return bytes.length > 0 && bytes[0] == VERSION;
   }
 
   /** Returns {@code batch}, which has this or the current version, in the current version. */
-  static ShardCommand.Batch upgradeBatch(ShardCommand.Batch batch) {
+  public static ShardCommand.Batch upgradeBatch(ShardCommand.Batch batch) {
     return batch.formatVersion() != VERSION
         ? batch
-        : new ShardCommand.Batch(batch.commands().stream().map(Format2::upgradeCommand).toList());
+        : new ShardCommand.Batch(
+            batch.commands().stream().map(ShardFormat2::upgradeCommand).toList());
   }
 
   private static ShardCommand upgradeCommand(ShardCommand command) {
@@ -64,7 +67,7 @@ public final class Format2 {
         : command;
   }
 
-  static ShardMetadata decodeMetadata(byte[] bytes) {
+  public static ShardMetadata decodeMetadata(byte[] bytes) {
     Metadata metadata = METADATA_CODEC.decode(bytes);
     return new ShardMetadata(
         ShardMetadata.FORMAT_VERSION,
