@@ -60,10 +60,6 @@ final class ClusterRequestHandler {
         || request instanceof ClusterRequest.Initialize) {
       return "server " + loop.getServerId() + " already belongs to a cluster";
     }
-    if (request instanceof ClusterRequest.UnversionedJoin) {
-      return "a build before 1.0.0 is too old for this cluster; install release "
-          + context.activeVersion.getRelease().name();
-    }
     if (request instanceof ClusterRequest.AcceptLoss) {
       return "use the 'probekv accept-loss' of release "
           + context.activeVersion.getRelease().name();

@@ -101,7 +101,6 @@ public final class Node {
     // a failed one.
     replicaHost.restrictDeferredFollowers(
         () -> getRouter().getClusterMap().servers().size() > ClusterMap.REPLICATION_FACTOR);
-    replicaHost.setClusterVersion(this::getClusterVersion);
     replicaHost.setCopyEditorFactory(this::openCopy);
     planExecutor =
         new PlanExecutor(

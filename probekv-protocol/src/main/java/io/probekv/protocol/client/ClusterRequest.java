@@ -25,9 +25,7 @@ public sealed interface ClusterRequest extends Request {
   @Tag(34)
   record Initialize(BootstrapPlan plan, int clusterVersion) implements ClusterRequest {}
 
-  /** The {@link Join} of a build before 1.0.0, which is refused. */
-  @Tag(35)
-  record UnversionedJoin(String zone, String address) implements ClusterRequest {}
+  // Tag 35 was the join of releases before 1.0.0, and must not be reused.
 
   /**
    * Adds a server, or finds the member that has {@code address}. The reply is {@link

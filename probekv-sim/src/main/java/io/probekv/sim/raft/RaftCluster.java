@@ -8,7 +8,6 @@ import io.probekv.core.storage.log.LogSettings;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.Resumption;
 import io.probekv.protocol.cluster.ShardInfo;
-import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.cluster.RaftMessageInvariants;
@@ -37,7 +36,6 @@ final class RaftCluster {
   final List<RaftServer> servers = new ArrayList<>();
   final Runnable stopMessageInvariants;
   private final long retainedLogBytes;
-  int clusterVersion = ClusterVersions.getNewestSupported();
   private long lastValue;
 
   /** Stands in for the map's epochs, which every server knows at once. */

@@ -69,7 +69,6 @@ final class RaftServer implements ClusterView, ReplicaListener {
               handleMessage(host, from, toReplica);
             }
           });
-      host.setClusterVersion(() -> cluster.clusterVersion);
       hosts.add(host);
       prepareForEpoch(loop.getLoopIndex());
       host.start();

@@ -210,7 +210,6 @@ final class UpgradeTest {
         .contains("is too new for cluster version 2");
     finalizeUpgrade();
     assertThat(getRefusal(new ClusterRequest.Join("a", "new:7400", OLD))).contains(TOO_OLD);
-    assertThat(getRefusal(new ClusterRequest.UnversionedJoin("a", "new:7400"))).contains("too old");
     ClusterRequest rejoin = new ClusterRequest.Join("a", "server1:7400", OLD);
     assertThat(getRefusal(rejoin)).contains(TOO_OLD);
     fixture.cluster.getServer(1).kill();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.peer.RaftMessage;
-import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.disk.SimDisk;
 import java.util.ArrayList;
@@ -121,16 +120,6 @@ class LearnerIncarnationTest {
     assertThat(learner.replacementCount).isZero();
     cluster.commitValue();
     cluster.awaitConvergence();
-  }
-
-  @Test
-  void claimsOfDeadProcessesReplaceTheLearnerAtTheFirstClusterVersion() {
-    cluster.clusterVersion = ClusterVersions.FIRST;
-    recoverWithoutTheMemberThatHasClaims(2);
-
-    assertThat(learner.replacementCount)
-        .as("expected failure: the silent member's higher claim stops the learner")
-        .isOne();
   }
 
   private void recoverWithoutTheMemberThatHasClaims(int deadProcessCount) {

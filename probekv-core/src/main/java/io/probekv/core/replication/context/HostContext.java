@@ -7,11 +7,9 @@ import io.probekv.core.replication.StateMachineFactory;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.storage.LogStore;
 import io.probekv.core.storage.Store;
-import io.probekv.protocol.wire.ClusterVersions;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the replicas of one loop share. */
@@ -30,7 +28,6 @@ public final class HostContext {
   public final FollowerRanking followerRanking = new FollowerRanking();
 
   private BooleanSupplier allowsDeferredFollowers = () -> true;
-  private IntSupplier clusterVersionSupplier = ClusterVersions::getNewestSupported;
   private @Nullable IntFunction<CopyEditor> copyEditorFactory;
   private long nowMs;
   private long campaignBackoffUntilMs;
@@ -98,14 +95,6 @@ public final class HostContext {
 
   public boolean canDeferFollowers() {
     return allowsDeferredFollowers.getAsBoolean();
-  }
-
-  public void setClusterVersion(IntSupplier getClusterVersion) {
-    clusterVersionSupplier = getClusterVersion;
-  }
-
-  public int getClusterVersion() {
-    return clusterVersionSupplier.getAsInt();
   }
 
   public void setCopyEditorFactory(IntFunction<CopyEditor> editorFactory) {

@@ -26,7 +26,6 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -75,11 +74,6 @@ public final class ReplicaHost {
    */
   public void restrictDeferredFollowers(BooleanSupplier isAllowed) {
     context.restrictDeferredFollowers(isAllowed);
-  }
-
-  /** Sets the source of the cluster version, which is otherwise the newest supported one. */
-  public void setClusterVersion(IntSupplier getClusterVersion) {
-    context.setClusterVersion(getClusterVersion);
   }
 
   /** Without a {@code factory}, a replica that missed a split does not retain the child's keys. */

@@ -11,7 +11,6 @@ import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage.DiskState;
 import io.probekv.protocol.peer.RaftMessage.RecoveryReply;
-import io.probekv.protocol.wire.ClusterVersions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -215,9 +214,8 @@ final class RecoveryPoll {
 
   /**
    * Returns whether {@code serverIds} are learners whose promotion has not committed, and that lead
-   * in no current term. One that holds its promotion learns the new incarnation from a vote reply,
-   * which release 1.0.0 does not ensure. Behind a barrier, no promotion exists. See
-   * journal/bugs/absent-learner.md.
+   * in no current term. One that holds its promotion learns the new incarnation from a vote reply.
+   * Behind a barrier, no promotion exists. See journal/bugs/absent-learner.md.
    */
   private boolean canIgnoreLearners(List<Integer> serverIds) {
     Set<Integer> unknownIds = getSuspectIds();
@@ -228,9 +226,8 @@ final class RecoveryPoll {
                 .filter(membership -> !Collections.disjoint(membership.learners(), serverIds))
                 .allMatch(Membership::isPromotionBarrier);
     boolean isElectionBlocked =
-        context.getClusterVersion() >= ClusterVersions.SECOND
-            && getBestPosition().term()
-                >= state.hardStateStore().getHardState().getHistory().learnerVoteTerm();
+        getBestPosition().term()
+            >= state.hardStateStore().getHardState().getHistory().learnerVoteTerm();
     return (isPromotionBlocked || isElectionBlocked)
         && Collections.disjoint(findNewerMapMembership().voters(), serverIds)
         && listRequiredMemberships().stream()
