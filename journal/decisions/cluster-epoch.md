@@ -70,5 +70,14 @@ If the first server of a plan fails before any other has it, and the operator re
 - A new child without a leader was reported with term 0, which the map would drop as lost. Found by reading; it now has its epoch's first term.
 - The placement group's own map would have kept a lost child, because deltas had no epochs. Found by reading.
 
+## Evidence
+
+| Check | Result |
+|---|---|
+| Loops deliver messages of any epoch, with quarantine intact | 8 of 25 cases of `ClusterEpochTest` fail, with incomplete leaders or two leaders in one term |
+| The second loss with old maps, on the earlier code | Two logs have different entries at one position of epoch 1. The test first passed there too, because the maps spread in time; it now withholds them. |
+| Seeds from 500000000000 | 1,000 of 1,000 pass |
+| New seeds from 900000000000, which stop unrelated servers, and any server during the execution | 700 of 700 pass |
+
 **Tests.** `LossPlannerTest` (8 properties on 3,000 random clusters), `ClusterEpochTest`, `StripeLossTest.secondLossFromADiskThatMissedTheFirstStartsANewEpoch`, `ScriptedConnectionTest`,
 and `checks/bugs/recovery/accept-loss-during-upgrade.py`.

@@ -16,6 +16,7 @@ public enum SeedRange {
   SLOW_COORDINATORS(100_000_000_000L, "10^11 up to 2*10^11", "Slow coordinators, with stripes"),
   REPEATS(200_000_000_000L, "2*10^11 up to 4*10^11", "Repeated payments with short record TTLs"),
   ACCEPTED_LOSS(500_000_000_000L, "5*10^11 up to 10^12", "An accepted loss of data"),
+  INTERRUPTED_LOSS(900_000_000_000L, "9*10^11 up to 10^12", "Servers fail around the acceptance"),
   EARLY_RELEASE(1_000_000_000_000L, "from 10^12, of either sign", "Chains of early lock release"),
   RAFT_MOVES(-1, "raft: negative", "Long absences during splits and moves"),
   RAFT_POWER_LOSS(10_000, "raft: from 10000", "All servers lose power at once"),
@@ -49,7 +50,7 @@ public enum SeedRange {
       case ATTEMPTS, TIMESTAMPS -> seed > 0 && quarterStart == firstSeed;
       case FEED -> quarterStart == firstSeed;
       case SLOW_COORDINATORS, REPEATS -> seed / firstSeed == 1;
-      case ACCEPTED_LOSS -> seed >= firstSeed && seed < EARLY_RELEASE.firstSeed;
+      case ACCEPTED_LOSS, INTERRUPTED_LOSS -> seed >= firstSeed && seed < EARLY_RELEASE.firstSeed;
       case EARLY_RELEASE -> seed >= firstSeed || seed <= -firstSeed;
       case RAFT_POWER_LOSS, RAFT_IDENTITY_FAULTS, RAFT_LOST_ACKNOWLEDGEMENTS -> seed >= firstSeed;
       case RAFT_QUORUM_LOSS -> seed >= firstSeed && seed % 4 == 1;

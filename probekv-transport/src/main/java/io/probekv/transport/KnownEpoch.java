@@ -31,6 +31,8 @@ public final class KnownEpoch {
     return "it is in cluster epoch "
         + ClusterEpoch.formatId(epochId)
         + ", and may serve a lost log; expected "
-        + (id == 0 ? "at least epoch " + minNumber : ClusterEpoch.formatId(id));
+        + (ClusterEpoch.getNumber(id) < minNumber
+            ? "at least epoch " + minNumber
+            : ClusterEpoch.formatId(id));
   }
 }

@@ -27,7 +27,6 @@ final class ShardHostAdapter implements LocalShards {
   @Override
   public EmptyGroup createEmptyGroup(ShardInfo shard) {
     return new EmptyGroup(
-        shard,
         ShardState.getKeyRanges(shard.id(), shard.firstSlot(), shard.endSlot()),
         ShardHost.createInitialState(shard.id(), shard.firstSlot(), shard.endSlot()));
   }

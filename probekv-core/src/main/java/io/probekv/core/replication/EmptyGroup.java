@@ -2,7 +2,6 @@ package io.probekv.core.replication;
 
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreBatch;
-import io.probekv.protocol.cluster.ShardInfo;
 import java.util.List;
 
 /**
@@ -12,4 +11,4 @@ import java.util.List;
  * @param ranges the store keys that a replica of the group occupies
  * @param state the stored state of such a replica
  */
-public record EmptyGroup(ShardInfo info, List<KeyRange> ranges, StoreBatch state) {}
+public record EmptyGroup(List<KeyRange> ranges, StoreBatch state) {}

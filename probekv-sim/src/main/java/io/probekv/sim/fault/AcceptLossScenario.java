@@ -24,6 +24,7 @@ final class AcceptLossScenario {
   private final Coverage coverage;
   private final TransferLoad load;
   private final AdminOperations operations;
+  private long lastRestartMs;
 
   private AcceptLossScenario(SimCluster cluster, Coverage coverage) {
     this.cluster = cluster;
@@ -85,7 +86,39 @@ final class AcceptLossScenario {
     simulator.runForMs(simulator.drawElement(List.of(0, 1000, 15_000)));
     cluster.getNetwork().healPartitions();
     voters.forEach(SimServer::start);
+    if (isInterrupted()) {
+      for (SimServer server : cluster.getServers()) {
+        if (!voters.contains(server) && simulator.drawBoolean(0.6)) {
+          stopServer(server, 30_000);
+        }
+      }
+    }
     coverage.addCount("double disk losses", 1);
+  }
+
+  private boolean isInterrupted() {
+    return SeedRange.INTERRUPTED_LOSS.containsSeed(simulator.getSeed());
+  }
+
+  private void stopServer(SimServer server, long maxDurationMs) {
+    simulator.traceEvent(() -> "stop server " + server.getId() + " around the acceptance");
+    if (simulator.drawBoolean(0.5)) {
+      server.kill();
+    } else {
+      server.cutPower();
+    }
+    long durationMs = simulator.getRandom().nextLong(maxDurationMs);
+    lastRestartMs = Math.max(lastRestartMs, simulator.getNowMs() + durationMs);
+    simulator.scheduleMs(durationMs, server::start);
+  }
+
+  /** Stops a random server within the 3 s in which a plan is executed. */
+  private void interruptExecution() {
+    long delayMs = (long) Math.pow(3000, simulator.getRandom().nextDouble());
+    SimServer server = simulator.drawElement(cluster.getServers());
+    lastRestartMs = Math.max(lastRestartMs, simulator.getNowMs() + delayMs);
+    simulator.scheduleMs(delayMs, () -> stopServer(server, 3000));
+    coverage.addCount("interrupted acceptances", 1);
   }
 
   private void acceptLoss() {
@@ -94,6 +127,9 @@ final class AcceptLossScenario {
         RESUME_TIMEOUT_MS,
         () -> {
           acceptListedLosses();
+          if (simulator.getNowMs() <= lastRestartMs) {
+            return "a server is down";
+          }
           return operations.getPendingJoinCount() > 0
               ? "a join is pending, and " + cluster.findHealthProblem()
               : cluster.findHealthProblem();
@@ -108,8 +144,14 @@ final class AcceptLossScenario {
   }
 
   private void acceptListedLosses() {
+    if (cluster.getServers().stream().noneMatch(SimServer::isRunning)) {
+      return;
+    }
     for (Loss loss : new LossOperator(cluster).acceptLosses(groupId -> true)) {
       cluster.allowDiscardedStates();
+      if (isInterrupted() && simulator.drawBoolean(0.5)) {
+        interruptExecution();
+      }
       coverage.addCount("accepted losses", 1);
       coverage.addCount("accepted losses of every copy", loss.isEmpty() ? 1 : 0);
     }

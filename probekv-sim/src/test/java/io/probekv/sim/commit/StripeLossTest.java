@@ -6,6 +6,7 @@ import io.probekv.core.replication.LossEpochs;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.disk.SimDisk;
 import java.util.List;
@@ -106,8 +107,16 @@ final class StripeLossTest extends StripeLossFixture {
     loseStripeShardExcept(survivor);
     commitCredits(3);
     moveCredits("put");
+    List<Integer> voterIds = oldMap.findShard(firstKey.getSlot()).replicas();
+    Runnable allowMaps =
+        network.addFilter(
+            sent ->
+                !(areMapsOld
+                    && voterIds.contains(sent.to())
+                    && sent.message() instanceof PlacementMessage
+                    && !(sent.message() instanceof PlacementMessage.ClockReading)));
     if (areMapsOld) {
-      for (int serverId : oldMap.findShard(firstKey.getSlot()).replicas()) {
+      for (int serverId : voterIds) {
         cluster.getServer(serverId).cutPower();
         cluster.getServer(serverId).getDisk().wipe();
         cluster.getServer(serverId).setStartMap(oldMap);
@@ -117,6 +126,7 @@ final class StripeLossTest extends StripeLossFixture {
     survivor.getDisk().restoreImage(image);
 
     loseStripeShardExcept(survivor);
+    allowMaps.run();
     commitCredits(2);
 
     assertThat(readBothKeys().get(1)).isEqualTo("6");

@@ -274,8 +274,7 @@ final class ReplicaAgent {
   @Nullable EmptyGroup createEmptyGroup(int groupId) {
     if (groupId == ClusterMap.PLACEMENT_GROUP_ID) {
       ClusterMap map = router.getClusterMap();
-      return new EmptyGroup(
-          map.placementGroup(), PlacementGroup.KEY_RANGES, PlacementGroup.createInitialState(map));
+      return new EmptyGroup(PlacementGroup.KEY_RANGES, PlacementGroup.createInitialState(map));
     }
     ShardInfo shard = router.findGroup(groupId);
     return shard == null ? null : shards.createEmptyGroup(shard);

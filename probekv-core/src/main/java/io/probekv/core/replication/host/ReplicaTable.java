@@ -299,7 +299,16 @@ final class ReplicaTable {
         storedHardStates.put(groupId, tombstones.remove(groupId));
       }
     }
-    List.copyOf(replicas.values()).forEach(this::tryQuarantine);
+    for (Replica replica : List.copyOf(replicas.values())) {
+      if (replica.storedState.getRanges().isEmpty()
+          && context.cluster.findKnownGroup(replica.groupId) == null) {
+        // It may wait for a lost child. A member of any other group creates it again.
+        storedHardStates.put(replica.groupId, createHardState(replica.groupId));
+        deleteReplica(replica);
+      } else {
+        tryQuarantine(replica);
+      }
+    }
   }
 
   private long findResumptionTerm(int groupId, List<KeyRange> ranges) {
