@@ -30,6 +30,10 @@ timestamp, and all clocks set back by an hour, the record expired while the time
 
 Only the last was built. The record lives 0.5 s beyond t, and longer by the cluster's lead over the wall clock, so that it also outlasts the Unix time.
 
+The first version could still move the cluster's time. A replica's shard time runs from its own start, so one that had waited 30 s for a quorum was ahead of the
+leader that set the offset. When it later led, it pushed the timestamps ahead by 29 s. A follower now adopts the leader's shard time whenever the offset rises, and
+the offset rises only in steps of over 10 ms. This was found by rereading, and the first test for it passed by accident, because a replayed prepare had reset the clock.
+
 **Restore.** A restored record has its remaining lifetime, and an expired one is absent. Both are safe only if the target's timestamps start above the backup's.
 `restore` therefore waits until every shard has served a later snapshot, and raises the target's time if it lags by over 5 s. Refusing such a backup would make it
 unrestorable. Lengthening the TTLs would miss the records that had already expired.

@@ -38,12 +38,19 @@ public record ExpiryCutoff(
   /** Bounds the size of a cutoff. Further locked keys lower its {@code shardTime} instead. */
   public static final int MAX_LOCKED_VALUES = 64;
 
+  /** How far the logged time offset may be from a leader's. */
+  private static final long MAX_OFFSET_LAG_MICROS = 10_000;
+
   /** Expires nothing. */
   public static final ExpiryCutoff INITIAL = new ExpiryCutoff(0, 0, List.of());
 
   /** Returns whether a value of {@code key} with the expiry time {@code expiry} has expired. */
   public boolean isExpired(Key key, long expiry) {
     return expiry != StoredValues.NO_EXPIRY && expiry <= shardTime && !isLocked(key, expiry);
+  }
+
+  public boolean isOffsetFarBelow(long otherOffset) {
+    return otherOffset > timeOffset + MAX_OFFSET_LAG_MICROS;
   }
 
   public ExpiryCutoff withLockedValues(List<LockedValue> values) {

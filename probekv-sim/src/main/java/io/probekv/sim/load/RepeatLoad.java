@@ -81,16 +81,24 @@ public final class RepeatLoad {
 
   /** Checks every payment. The later this is called, the more delayed commits it can find. */
   public void checkPayments(Coverage coverage) {
+    // Every shard has seen the timestamp of this scan.
+    long nowTimestamp =
+        clients
+            .awaitResult(
+                client.runTransactionAsync(
+                    TransactionOptions.READ_ONLY,
+                    transaction -> transaction.scanPage(Key.of("repeat"), new byte[0], 1)))
+            .snapshotTimestamp();
     for (Payment payment : payments) {
       List<String> results = payment.copies().stream().map(this::awaitResult).toList();
-      List<Long> values =
-          clients
-              .awaitResult(
-                  client.getAllAsync(
-                      List.of(Key.of(payment.getSource()), Key.of(payment.getTarget()))))
-              .stream()
-              .map(value -> Decimals.parseLong(value).orElseThrow())
-              .toList();
+      List<Long> values = readBalances(payment);
+      if (payment.expiry() != null && payment.expiry().toEpochMilli() * 1000 < nowTimestamp) {
+        String lateResult = awaitResult(startCopy(payment));
+        assertThat(readBalances(payment))
+            .as("%s got %s after its expiry", payment.id(), lateResult)
+            .isEqualTo(values);
+        coverage.addCount("payments repeated after their expiry", 1);
+      }
       for (String result : results) {
         long appliedCount = result.equals(OK) ? 1 : 0;
         if (result.equals(ErrorCode.OUTCOME_UNKNOWN.name())) {
@@ -105,6 +113,13 @@ public final class RepeatLoad {
       }
     }
     client.close();
+  }
+
+  private List<Long> readBalances(Payment payment) {
+    List<Key> keys = List.of(Key.of(payment.getSource()), Key.of(payment.getTarget()));
+    return clients.awaitResult(client.getAllAsync(keys)).stream()
+        .map(value -> Decimals.parseLong(value).orElseThrow())
+        .toList();
   }
 
   private String awaitResult(CompletableFuture<?> copy) {
@@ -135,14 +150,14 @@ public final class RepeatLoad {
       var unused = holder.getForUpdate(payment.getTarget());
       simulator.scheduleMs(simulator.getRandom().nextLong(4_000), holder::close);
     }
-    simulator.scheduleMs(10, () -> startCopy(payment));
+    simulator.scheduleMs(10, () -> addCopy(payment));
     while (payment.expiry() != null && simulator.drawBoolean(0.6)) {
       simulator.scheduleMs(
-          simulator.getRandom().nextLong(MAX_REPEAT_DELAY_MS), () -> startCopy(payment));
+          simulator.getRandom().nextLong(MAX_REPEAT_DELAY_MS), () -> addCopy(payment));
     }
     while ((ttlMs == 0 || ttlMs >= MIN_REPEATED_TTL_MS) && simulator.drawBoolean(0.5)) {
       long delayMs = simulator.getRandom().nextLong(Math.max(MIN_REPEATED_TTL_MS, ttlMs) / 2);
-      simulator.scheduleMs(delayMs, () -> startCopy(payment));
+      simulator.scheduleMs(delayMs, () -> addCopy(payment));
     }
     simulator.scheduleMs(simulator.getRandom().nextLong(200), this::startPayment);
   }
@@ -155,7 +170,11 @@ public final class RepeatLoad {
         : null;
   }
 
-  private void startCopy(Payment payment) {
+  private void addCopy(Payment payment) {
+    payment.copies().add(startCopy(payment));
+  }
+
+  private CompletableFuture<?> startCopy(Payment payment) {
     Instant expiry = payment.expiry();
     boolean isFirstCopy = payment.copies().isEmpty();
     TransactionOptions options =
@@ -166,10 +185,7 @@ public final class RepeatLoad {
     String key = "{" + payment.id() + "}:record";
     Operations transfer =
         new Operations().add(payment.getSource(), -1, payment.floor()).add(payment.getTarget(), 1);
-    payment
-        .copies()
-        .add(
-            payment.isExecute()
+    return payment.isExecute()
                 ? client.executeAsync(key, options, transfer)
                 : client.runIdempotentAsync(
                     key,
@@ -181,7 +197,7 @@ public final class RepeatLoad {
                       transaction.add(payment.getSource(), -1, isFirstCopy ? payment.floor() : -10);
                       transaction.add(payment.getTarget(), 1);
                       return CompletableFuture.completedFuture(true);
-                    }));
+                    });
   }
 
   private void pauseCoordinator() {

@@ -98,8 +98,44 @@ final class RecordExpiryTest extends TwoShardFixture {
     }
     simulator.runForMs(1_000);
 
-    assertThat(getLeader(1).getNode(1).getCoordinator().allocateAge() - readWallClockMicros())
-        .isLessThan(200_000);
+    assertThat(measureLeaderLeadMicros()).isLessThan(200_000);
+  }
+
+  /** A replica's shard time runs from its start, so the first one's is ahead of the leader's. */
+  @Test
+  void replicaThatStartedEarlyDoesNotPushTheTimestampsAhead() {
+    assertThat(cluster.awaitReply(sendPayment(observer, expiryTimestamp + 3_600_000_000L)))
+        .isEqualTo(OK);
+    // After a checkpoint, no replayed prepare sets its time back.
+    simulator.runForMs(60_000);
+    SimServer early = getLeader(1);
+    List<SimServer> others = listFollowers(1);
+    early.kill();
+    others.forEach(SimServer::kill);
+    early.start();
+    simulator.runForMs(30_000);
+    early.getProcess().pause();
+    others.forEach(SimServer::start);
+    simulator.runUntil("a leader", 10_000, () -> cluster.getLeaderId(1) != 0);
+    early.getProcess().resume();
+    cluster.waitUntilHealthy();
+    for (int index = 0; index < 20 && getLeader(1) != early; index++) {
+      SimServer leader = getLeader(1);
+      simulator.runForMs(500);
+      replaceLeader(1);
+      leader.start();
+      cluster.waitUntilHealthy();
+    }
+    simulator.runForMs(1_000);
+
+    assertThat(getLeader(1)).isSameAs(early);
+    assertThat(measureLeaderLeadMicros()).isLessThan(200_000);
+  }
+
+  /** Returns how far the timestamps of the record's shard are ahead of the wall clocks. */
+  private long measureLeaderLeadMicros() {
+    Request scan = new TxnRequest.Scan(1, TxnOptions.READ_ONLY, recordKey, new byte[0], 1);
+    return ((TxnReply.Page) sendRequest(scan)).snapshotTimestamp() - readWallClockMicros();
   }
 
   private long readWallClockMicros() {

@@ -40,10 +40,7 @@ public final class ExpiryService implements LeaderComponent {
 
   private static final long MAX_OVERDUE_MICROS = 1_000_000;
 
-  /** How far the logged time offset may lag when a TTL starts. */
-  private static final long MAX_OFFSET_LAG_MICROS = 10_000;
-
-  /** Exceeds that lag, the lead of a timestamp, and the usual difference of two servers' clocks. */
+  /** Exceeds the lag of the time offset, the lead of a timestamp, and the usual clock difference. */
   private static final long RECORD_MARGIN_MICROS = 500_000;
 
   /** A key with an expiry time that lock holders have read. */
@@ -128,7 +125,7 @@ public final class ExpiryService implements LeaderComponent {
   /** Logs the time offset if it is the shard's first, or if the cluster's time has jumped. */
   private void updateTimeOffset() {
     long offset = measureTimeOffset();
-    if (offset > cutoff.timeOffset() + MAX_OFFSET_LAG_MICROS && !tryLogCutoff(offset)) {
+    if (cutoff.isOffsetFarBelow(offset) && !tryLogCutoff(offset)) {
       appendCutoff(cutoff.shardTime(), cutoff.lockedValues(), offset);
     }
   }
@@ -287,7 +284,9 @@ public final class ExpiryService implements LeaderComponent {
   }
 
   private void logCutoff() {
-    tryLogCutoff(cutoff.timeOffset() == 0 ? 0 : Math.max(cutoff.timeOffset(), measureTimeOffset()));
+    // The offset rises only in steps at which followers adopt this leader's shard time.
+    long offset = cutoff.timeOffset() == 0 ? 0 : measureTimeOffset();
+    tryLogCutoff(cutoff.isOffsetFarBelow(offset) ? offset : cutoff.timeOffset());
   }
 
   private boolean tryLogCutoff(long timeOffset) {

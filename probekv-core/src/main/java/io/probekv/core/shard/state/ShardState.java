@@ -210,12 +210,17 @@ public final class ShardState {
       clockReading = Objects.requireNonNullElse(raise.clockReading(), clockReading);
     } else if (command instanceof ShardCommand.Expire expire) {
       observeLeaderClock(expire.cutoff().timestamp());
+      boolean raisesOffset = getCutoff().isOffsetFarBelow(expire.cutoff().timeOffset());
       data.getExpiryHistory()
           .addCutoff(
               expire.repeatsLockedValues()
                   ? expire.cutoff().withLockedValues(getCutoff().lockedValues())
                   : expire.cutoff());
       recordLeaderTime(term, expire.cutoff().shardTime(), receivedMicros);
+      if (raisesOffset && !isLeading) {
+        // As the next leader, a replica that is ahead would push the timestamps ahead by as much.
+        shardClock.resetToLeaderTime();
+      }
     } else if (command instanceof ShardCommand.CloseTimestamp close) {
       observeLeaderClock(close.timestamp());
       closedTimestamp = close.timestamp();
