@@ -39,7 +39,9 @@ the offset rises only in steps of over 10 ms. This was found by rereading, and t
 unrestorable. Lengthening the TTLs would miss the records that had already expired.
 
 **A repeat with a later expiry** extends the record, in `TXN.EXEC`, `TXN.BEGIN` and `execute`. Making t part of the digest was rejected: a caller that computed
-"now plus a day" for each copy would get `IDEMPOTENCY_MISMATCH` for a payment that has committed.
+"now plus a day" for each copy would get `IDEMPOTENCY_MISMATCH` for a payment that has committed. The first version rewrote the record with the repeat's
+expiry alone. An independent model tester sent an earlier expiry through a server whose wall clock was 2 h slow, which shortened the record and paid twice.
+The rewrite now keeps at least the TTL that it has read.
 
 ## What it replaces, and what had to stay
 

@@ -187,6 +187,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
 
   /** See {@link Transaction#decline}. */
   public synchronized void decline(String reason) {
+    Objects.requireNonNull(reason, "reason");
     requireUsable();
     attempt.decline(new RequestException(ErrorCode.CONDITION_FAILED, reason));
     throw new ProbeKvException(ErrorCode.CONDITION_FAILED, reason);

@@ -128,9 +128,9 @@ public final class TransactionOptions {
 
   /**
    * Makes {@code runIdempotent} and {@code execute} keep their record at least until {@code value},
-   * after which no copy of the request applies. Pass the same time with every repeat. With {@link
-   * #withIdempotent}, the function's own record must live that long. It replaces {@link
-   * #withRecordTtl}.
+   * after which no copy of the request applies. Pass the same time with every repeat, since the
+   * first one's record may end then. With {@link #withIdempotent}, the function's own record must
+   * live that long. It replaces {@link #withRecordTtl}.
    */
   public TransactionOptions withRecordExpiry(Instant value) {
     if (value.isBefore(Instant.ofEpochMilli(1))

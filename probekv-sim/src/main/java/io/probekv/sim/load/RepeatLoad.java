@@ -186,18 +186,18 @@ public final class RepeatLoad {
     Operations transfer =
         new Operations().add(payment.getSource(), -1, payment.floor()).add(payment.getTarget(), 1);
     return payment.isExecute()
-                ? client.executeAsync(key, options, transfer)
-                : client.runIdempotentAsync(
-                    key,
-                    options,
-                    transaction -> {
-                      if (isFirstCopy && payment.floor() == -1) {
-                        transaction.decline("the first copy is declined");
-                      }
-                      transaction.add(payment.getSource(), -1, isFirstCopy ? payment.floor() : -10);
-                      transaction.add(payment.getTarget(), 1);
-                      return CompletableFuture.completedFuture(true);
-                    });
+        ? client.executeAsync(key, options, transfer)
+        : client.runIdempotentAsync(
+            key,
+            options,
+            transaction -> {
+              if (isFirstCopy && payment.floor() == -1) {
+                transaction.decline("the first copy is declined");
+              }
+              transaction.add(payment.getSource(), -1, isFirstCopy ? payment.floor() : -10);
+              transaction.add(payment.getTarget(), 1);
+              return CompletableFuture.completedFuture(true);
+            });
   }
 
   private void pauseCoordinator() {

@@ -86,6 +86,18 @@ final class RecordExpiryTest extends TwoShardFixture {
   }
 
   @Test
+  void earlierExpiryAtAServerWithASlowClockDoesNotShortenTheRecord() {
+    assertThat(cluster.awaitReply(sendPayment(observer))).isEqualTo(OK);
+    coordinator.setClockSkewMs(-7_200_000);
+    long earlierExpiry = readWallClockMicros() + 2_000_000;
+    assertThat(cluster.awaitReply(sendPayment(coordinator, earlierExpiry))).isEqualTo(OK);
+    simulator.runForMs(5_000);
+
+    assertThat(cluster.awaitReply(sendPayment(observer))).isEqualTo(OK);
+    assertThat(readBothKeys()).containsExactly("1", null);
+  }
+
+  @Test
   void leaderChangesDoNotPushTheTimestampsAhead() {
     long lateExpiry = expiryTimestamp + 3_600_000_000L;
     assertThat(cluster.awaitReply(sendPayment(observer, lateExpiry))).isEqualTo(OK);

@@ -40,7 +40,9 @@ public final class ExpiryService implements LeaderComponent {
 
   private static final long MAX_OVERDUE_MICROS = 1_000_000;
 
-  /** Exceeds the lag of the time offset, the lead of a timestamp, and the usual clock difference. */
+  /**
+   * Exceeds the lag of the time offset, the lead of a timestamp, and the usual clock difference.
+   */
   private static final long RECORD_MARGIN_MICROS = 500_000;
 
   /** A key with an expiry time that lock holders have read. */

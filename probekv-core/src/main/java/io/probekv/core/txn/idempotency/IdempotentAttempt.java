@@ -3,7 +3,6 @@ package io.probekv.core.txn.idempotency;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
-import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Operation;
 import io.probekv.protocol.RequestException;
@@ -160,8 +159,7 @@ public final class IdempotentAttempt {
           }
           byte[] value = values.values().get(index);
           if (value != null) {
-            reportStoredValue(
-                value, values.getKind(index), outlivesCopies(values.getTtlMs(index), sentMs));
+            reportStoredValue(value, values.getKind(index), values.getTtlMs(index), sentMs);
           } else if (host.isPastWindow()) {
             commitAndReport(List.of(), createLateRefusal());
           } else {
@@ -171,15 +169,16 @@ public final class IdempotentAttempt {
   }
 
   /** The reply stays true only if the value outlives every copy that can still commit. */
-  private void reportStoredValue(byte[] value, ValueKind kind, boolean outlivesCopies) {
+  private void reportStoredValue(byte[] value, ValueKind kind, long ttlMs, long sentMs) {
     Reply outcome = terms.decodeOutcome(value, kind);
-    if (outlivesCopies) {
+    if (outlivesCopies(ttlMs, sentMs)) {
       commitAndReport(List.of(), outcome);
     } else if (outcome instanceof Reply.Failure failure && kind != ValueKind.RECORD) {
       commitAndReport(List.of(), Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, failure.message()));
     } else {
-      long ttlMs = Math.max(terms.minTtlMs(), IdempotencyRecord.UNTIL_EXPIRY_TTL_MS);
-      commitAndReport(List.of(new Write.Put(terms.key(), value, ttlMs, kind)), outcome);
+      // Its shard extends it to the expiry. A wrong wall clock must not make it shorter.
+      Write extension = new Write.Put(terms.key(), value, Math.max(ttlMs, terms.minTtlMs()), kind);
+      commitAndReport(List.of(extension), outcome);
     }
   }
 
