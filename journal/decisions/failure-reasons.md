@@ -26,6 +26,6 @@ A shard's late refusal carries its reason in `Vote.Refused`. That is logged, but
 |---|---|
 | `MergedAdd.restoreMessage`, and the test for an existing record in `IdempotentAttempt` | They need to know which operation was declined. A decline is logged as text, so that needs a new log format. Both compare with a message that the same code has produced. |
 | `TargetErrors.parseRespError` | A RESP error is only text. |
-| `ConditionAudit` | It checks that the message names the key. |
+| `ConditionAudit`, the simulator's `VoteChecker` | They are checkers. The first checks that the message names the key. |
 | `ReplicaStatus` (`waitReason`), `ServerWaits` | They read a status line, not a `Failure`. Named states would replace that; not done. |
 | `DiskSpace`, `RocksDatabase` | The texts are those of the JDK and RocksDB. |

@@ -16,7 +16,7 @@ although few of its files use a socket.
 `ValueCodecs` and `Write` read constants of `StripedCounter`, which closed a cycle of nine classes. The constants now belong to `Key` and
 `Write.AddStripes`, and `LayeringTest` also checks `protocol` and `resp` for package cycles.
 
-**The number of files that name stripes fell only from 64 to 57.** The guess that most of them were wiring was wrong. A locking read,
+**The number of files that name stripes fell only from 64 to 53,** four of them because a session's flag is now called `isInternal`. The guess that most of them were wiring was wrong. A locking read,
 a snapshot read and a scan each have a round for stripes, and the stored formats list them. Those cannot move without a redesign of the reads.
 
 ## Dispatch
@@ -37,7 +37,7 @@ byte. `LayeringTest` allows that one Netty type. `Role` and `Grant` moved to `co
 
 ## Check
 
-Twelve seeds of `bin/simulate --trace` (917,000 lines in the second comparison) gave the same trace before and after the package moves, and before and after the
-components. Two things first hid that. Traces print the identity hashes of arrays, which must be removed. And the fault injector drew
+Twelve seeds of `bin/simulate --trace` (917,000 lines in the second comparison) gave the same trace before and after the package moves, the components, and the
+split of `Node` with the later renames (apart from the new names). Two things first hid that. Traces print the identity hashes of arrays, which must be removed. And the fault injector drew
 message types from a list sorted by class name, so moving a record changed runs. It now sorts by tag, which changed the seeds' runs once.
 The fault simulation has no RESP clients, so only the RESP tests check that move.

@@ -128,9 +128,13 @@ final class FakeServer implements AutoCloseable {
     listener.close();
     // The port accepts connections until a blocked accept() has returned.
     acceptor.join();
+    closeConnections();
+    threads.shutdownNow();
+  }
+
+  void closeConnections() throws IOException {
     for (Socket socket : sockets) {
       socket.close();
     }
-    threads.shutdownNow();
   }
 }
