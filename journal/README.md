@@ -15,12 +15,15 @@ One design decision each, with every option's figures.
 - [blocking-reads](decisions/blocking-reads.md): Reads of the store off the event loops
 - [call-queue](decisions/call-queue.md): The Java client's call queue
 - [change-feed](decisions/change-feed.md): Change feed
+- [ci-schedule](decisions/ci-schedule.md): CI packs its scripts by declared CPUs, because starting JVMs is most of its work
 - [ci-time](decisions/ci-time.md): The duration of CI
 - [client-retry-loop](decisions/client-retry-loop.md): One retry loop in the client
 - [client-unsent-bytes](decisions/client-unsent-bytes.md): The Java client's unsent bytes
 - [client-upgrade-deadlocks](decisions/client-upgrade-deadlocks.md): Upgrade deadlocks that do not form twice
+- [cluster-epoch](decisions/cluster-epoch.md): One cluster epoch and a pure planner replace the accept-loss protocol among replicas
 - [cluster-version](decisions/cluster-version.md): The cluster version
 - [cold-data](decisions/cold-data.md): The first minute on cold data
+- [cold-start-time](decisions/cold-start-time.md): A cold start takes its time from the shards' logs, and a lease would stop shards that serve today
 - [commit-attempts](decisions/commit-attempts.md): Commit attempts and reader windows
 - [commit-protocol](decisions/commit-protocol.md): The commit protocol
 - [congestion](decisions/congestion.md): Congestion that feeds itself
@@ -41,7 +44,9 @@ One design decision each, with every option's figures.
 - [early-lock-release](decisions/early-lock-release.md): Early lock release with commit dependencies
 - [event-loop](decisions/event-loop.md): Event loops and transport
 - [failure-at-peak](decisions/failure-at-peak.md): Failure at peak
+- [failure-reasons](decisions/failure-reasons.md): A failure carries a reason id, and one function reads the texts of 1.1.0
 - [fan-in](decisions/fan-in.md): Fan-in at hot keys
+- [feature-packages](decisions/feature-packages.md): Stripes, expiry and the feed get one package in each layer, not one in all
 - [fleet-measurement](decisions/fleet-measurement.md): Measuring a run on hundreds of machines
 - [grant-order](decisions/grant-order.md): Granting first to waiters that block others
 - [history-check](decisions/history-check.md): The history check and the simulator
@@ -63,12 +68,15 @@ One design decision each, with every option's figures.
 - [module-boundaries](decisions/module-boundaries.md): Module boundaries
 - [move-simulation](decisions/move-simulation.md): Seeds with long absences
 - [native-libraries](decisions/native-libraries.md): Native libraries and a noexec temporary directory
+- [no-sole-voter](decisions/no-sole-voter.md): A server that resumes alone must never have peers
 - [packets](decisions/packets.md): Fewer packets
 - [placement-planner](decisions/placement-planner.md): One placement planner
 - [placement](decisions/placement.md): Placement
 - [raft](decisions/raft.md): Our own Raft core
 - [read-order](decisions/read-order.md): Every reported read orders later writes
 - [record-deadline](decisions/record-deadline.md): Requests that outlived their idempotency record
+- [record-expiry](decisions/record-expiry.md): An absolute expiry protects a request against any delay, without a clock
+- [release-fixtures](decisions/release-fixtures.md): Stored fixtures replace four of the five old builds
 - [replica-recovery](decisions/replica-recovery.md): Recovery from an empty or old disk
 - [replication-structure](decisions/replication-structure.md): Layers inside replication and placement
 - [resp-adapter](decisions/resp-adapter.md): RESP adapter
@@ -146,6 +154,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [feed-from-another-cluster](bugs/feed-from-another-cluster.md): A feed took another cluster's commits
 - [feed-unreachable-leader](bugs/feed-unreachable-leader.md): A consumer that could not reach one leader lost commits
 - [fences-and-cutoffs-exhaust-heap](bugs/fences-and-cutoffs-exhaust-heap.md): Fences and expiry cutoffs exhausted the heaps of all replicas
+- [final-declines](bugs/final-declines.md): A customer who was told "declined" could still be charged
 - [finished-backup-file](bugs/finished-backup-file.md): A resumed backup truncated a file that was declared final
 - [foreign-store-copied-over](bugs/foreign-store-copied-over.md): Another cluster's store was served after a copy over the server's own
 - [foreign-store-served](bugs/foreign-store-served.md): Another cluster's store was served
@@ -168,6 +177,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [kafka-deleted-cursor](bugs/kafka-deleted-cursor.md): The Kafka publisher skipped commits after Kafka had deleted its cursor
 - [kafka-limits](bugs/kafka-limits.md): The Kafka publisher stopped for good at Kafka's limits
 - [kafka-start-without-feed](bugs/kafka-start-without-feed.md): A Kafka publisher that started before the feed was on could never start again
+- [kafka-write-format](bugs/kafka-write-format.md): The Kafka example gave every key a TTL of 0
 - [keys-that-print-alike](bugs/keys-that-print-alike.md): A false `IFABSENT` that never got an outcome
 - [killed-batch](bugs/killed-batch.md): A killed batch ran again
 - [large-commit-slow-link](bugs/large-commit-slow-link.md): One large commit deposed its shard's leaders on a slow link
@@ -185,12 +195,14 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [log-refills-freed-disk](bugs/log-refills-freed-disk.md): The log took all freed space, and the server never resumed
 - [long-lock-wait-refusals](bugs/long-lock-wait-refusals.md): Refusals after a long lock wait
 - [long-turns](bugs/long-turns.md): A large commit cost its server the leaderships
+- [lost-acknowledgement](bugs/lost-acknowledgement.md): One old disk lost a commit, because recovery combined replies from different times
 - [lost-index-blocks-removal](bugs/lost-index-blocks-removal.md): A removed replica stayed after `accept-loss`
 - [lost-join](bugs/lost-join.md): `accept-loss` forgot a server that had just joined
 - [low-disk-drain-crash](bugs/low-disk-drain-crash.md): Draining a nearly full server stopped it
 - [manifest-bit-hangs-start](bugs/manifest-bit-hangs-start.md): A flipped bit in the manifest made the start spin
 - [many-pending-reads](bugs/many-pending-reads.md): Many pending reads blocked the servers
 - [merge-loses-stripe-credits](bugs/merge-loses-stripe-credits.md): A lost merge dropped all of a counter's credits
+- [merged-add-message](bugs/merged-add-message.md): `CONDITION_FAILED` named an add that the client had not sent
 - [merged-adds](bugs/merged-adds.md): Overflow of merged adds
 - [merged-stripes-count-as-keys](bugs/merged-stripes-count-as-keys.md): `status` counted keys in an empty store
 - [missed-fork](bugs/missed-fork.md): A server that missed a split did not restore the child's quorum
@@ -200,6 +212,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [mixed-snapshot-not-resent](bugs/mixed-snapshot-not-resent.md): One reset connection restarted a snapshot to release 1.0.0
 - [move-to-one-voter](bugs/move-to-one-voter.md): A growing shard kept two replicas for 30 minutes
 - [moved-backup-directory](bugs/moved-backup-directory.md): A backup whose directory was renamed reported commits that it could not restore
+- [moves-without-epochs](bugs/moves-without-epochs.md): A move of credits from cluster version 1 counted twice after an accepted loss
 - [multi-false-reply-limit](bugs/multi-false-reply-limit.md): A reply of two integers exceeded the reply limit
 - [nameless-user](bugs/nameless-user.md): A line without a name gave its role to everyone
 - [narrowed-guarantees](bugs/narrowed-guarantees.md): Statements of the 1.0.0 manual that contradict each other
@@ -240,7 +253,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [returning-incarnations](bugs/returning-incarnations.md): A returning server made others exit as replaced
 - [revised-additions](bugs/revised-additions.md): Data of commit 575246bb did not open
 - [revoked-user-access](bugs/revoked-user-access.md): A revoked or demoted user kept access
-- [scan-fails-after-accepted-loss](bugs/scan-fails-after-accepted-loss.md): Scans lose their snapshots in a few seeds with an accepted loss
+- [scan-fails-after-accepted-loss](bugs/scan-fails-after-accepted-loss.md): Scans in a few seeds lose their snapshots to a documented limit, not to the accepted loss
 - [scan-ranges-fill-snapshots](bugs/scan-ranges-fill-snapshots.md): One transaction's slot ranges filled a shard's retained snapshots
 - [scan-release-lost](bugs/scan-release-lost.md): Scans that ended during a failover kept their snapshots
 - [scan-retention-fails-silently](bugs/scan-retention-fails-silently.md): A scan's first page succeeded without its retention
@@ -260,6 +273,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [snapshot-lease-restarts](bugs/snapshot-lease-restarts.md): Each leader change extended an abandoned snapshot by two minutes
 - [snapshot-outrun-by-log](bugs/snapshot-outrun-by-log.md): A snapshot repeated without end if the log wrapped during each attempt
 - [snapshot-read-stalls-holder](bugs/snapshot-read-stalls-holder.md): A wait cycle through a snapshot read
+- [split-overwrites-snapshot-values](bugs/split-overwrites-snapshot-values.md): A split gave a retained snapshot values from after its timestamp
 - [stale-map-in-commands](bugs/stale-map-in-commands.md): Commands that trusted one stale map
 - [stalled-joint-move](bugs/stalled-joint-move.md): A zone's loss during a joint membership stopped a repair or a group
 - [stalled-rebuilds](bugs/stalled-rebuilds.md): One broken link or one full disk stopped rebuilds and drains
@@ -296,6 +310,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [unsaved-join](bugs/unsaved-join.md): A power loss just after a join stopped the placement group
 - [unwritten-version-blocks-eviction](bugs/unwritten-version-blocks-eviction.md): One unwritten version stopped a loop's cache eviction
 - [upgrade-storm-bypass](bugs/upgrade-storm-bypass.md): Upgrade storms bypassed the permits
+- [url-taken-for-path](bugs/url-taken-for-path.md): A backup to `s3://` reported success, and stayed on the local disk
 - [vote-check-after-loss](bugs/vote-check-after-loss.md): The vote timestamp check stayed relaxed after an accepted loss
 - [warm-up-exception](bugs/warm-up-exception.md): An exception in the warm-up stopped the server
 - [wide-request-storm](bugs/wide-request-storm.md): Wide requests made the detector saturate an idle cluster
@@ -318,6 +333,7 @@ Runs, checks and reviews.
 - [fleet-simulation](measurements/fleet-simulation.md): 400 and 1,000 servers in the simulator
 - [manual-figures](measurements/manual-figures.md): Figures that the manual had at `3c7f0d9`
 - [memory-audit](measurements/memory-audit.md): Audit of collections and queues
+- [nine-machine-fault-runs](measurements/nine-machine-fault-runs.md): Two fault schedules on nine machines gave four violations, all of `LOCK_TIMEOUT`
 - [one-machine-runs](measurements/one-machine-runs.md): Earlier runs on one machine
 - [payment-cost](measurements/payment-cost.md): The CPU cost of a payment
 - [planted-bugs](measurements/planted-bugs.md): Can the checks fail?
@@ -326,6 +342,7 @@ Runs, checks and reviews.
 - [throughput](measurements/throughput.md): Throughput on one machine
 - [upgrade-check](measurements/upgrade-check.md): Upgrades after a crash, the archive, and the shortened manual
 - [wait-depth](measurements/wait-depth.md): The capacity of group transfers
+- [where-the-time-goes](measurements/where-the-time-goes.md): Where a payment's time goes
 
 ## Experiments
 
@@ -343,6 +360,7 @@ Patches that were not merged. Each applies to its base commit with `git apply`.
 - [interference-staggering](experiments/interference-staggering.patch). Base commit: 2a33b21b
 - [payment-cost-arena](experiments/payment-cost-arena.patch). Base commit: 18fbaed7
 - [payment-cost-memtables](experiments/payment-cost-memtables.patch). Base commit: 18fbaed7
+- [phase-trace](experiments/phase-trace.patch). Base commit: d019e2ef
 - [resp-overload-forwarding](experiments/resp-overload-forwarding.patch). Base commit: 505c9692
 - [resp-overload-routing](experiments/resp-overload-routing.patch). Base commit: 505c9692
 - [resp-throughput-io-threads](experiments/resp-throughput-io-threads.patch). Base commit: 38d735d5

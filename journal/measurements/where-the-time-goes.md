@@ -112,3 +112,34 @@ At 300,000 offered for 12 s, 280,581 a second committed with a median of 128 ms,
 3. **The tail needs work to move away from a stalled server.** Keep the placement group off the payments' loop, bound its work per turn, and reproduce this collapse in the simulator with one slow placement leader.
 
 Hot keys and cold data, the other two candidates, are 2% of a typical payment.
+
+## Three servers on 12 cores, 75,000 payments a second
+
+`trace/run-one-machine 75000` of the patch ran three times for 120 s on an idle 32-core machine, with under 3 s of steal time in each. All met the SLO and
+passed the audit. Commas separate the runs.
+
+| | Measured | Limit | Ratio | How the limit is counted |
+|---|---|---|---|---|
+| Server CPU a payment | 138, 134, 135 µs | 8 µs | 17 | The prototype with full batches. It takes 17 µs at 150,000 a second, and 46 at 50,000. |
+| A typical payment | 3.5, 3.0, 3.1 ms | 0.9 ms | 3.4 | One sync, which took 0.9 to 1.0 ms, including its second `fdatasync` |
+
+| Phase, mean ms | Typical | Slowest 1% |
+|---|---|---|
+| Client to coordinator and back | 0.72, 0.60, 0.64 | 4.7, 3.2, 2.2 |
+| Hops to shards, and direct locks | 0.43, 0.35, 0.36 | 5.4, 3.5, 2.6 |
+| Lock waits, key loads and dependencies | 0.02, 0.01, 0.01 | 0.4, 0.2, 0.9 |
+| The client's queue, and waiting for the turn's log entry | 0.09, 0.08, 0.08 | 0.6, 0.3, 0.2 |
+| **Replication** | **2.23, 1.95, 2.02** | **12.2, 9.4, 30.8** |
+
+| Share of the 12 cores | Runs |
+|---|---|
+| Computing: the loops in user mode | 44%, 44%, 43% |
+| Sending and waking: the loops in the kernel | 22%, 23%, 24% |
+| Disk: the log's threads | 5%, 5%, 5% |
+| Disk: the store's writer, flushes and compactions | 14%, 11%, 12% |
+| Compilers and collector | 1%, 1%, 1% |
+| Idle | 14%, 16%, 15% |
+
+**Here the machines are busy, so each payment must cost less.** The nine loops make 63,000 to 75,000 turns a second: one for each payment, so nothing is
+batched, and a third of their time is in the kernel. Each server's log is syncing 70% of the time, so a commit waits for the running sync and then its own.
+Replication is the longest phase of 64 to 95% of the slowest payments. Whether their syncs waited behind compactions was not measured.
