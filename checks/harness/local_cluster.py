@@ -16,7 +16,7 @@ from typing import Any, Self
 
 from checks.harness import java, pages
 from checks.harness.script import SetupError, get_base_port, get_launcher, require_setup, wait_or_fail, wait_until
-from checks.harness.wall_clock import create_clock_environment
+from checks.harness.wall_clock import create_clock_environment, delete_clock_files
 
 
 class CommandProcess(subprocess.Popen[bytes]):
@@ -73,8 +73,7 @@ class LocalCluster:
         for process in self.commands:
             process.kill()
             process.wait()
-            for name in (f"faketime_shm_{process.pid}", f"sem.faketime_sem_{process.pid}"):
-                Path("/dev/shm", name).unlink(missing_ok=True)
+            delete_clock_files(process.pid)
         if Path(self.directory, "cluster.json").exists():
             for index in range(len(self.servers)):
                 self.send_signal(index, signal.SIGKILL)

@@ -17,6 +17,7 @@ from checks.harness.java import create_environment
 from checks.harness.local_cluster import parse_status
 from checks.harness.resp import Connection, RespError
 from checks.harness.script import MIB, SetupError, get_base_port, get_launcher, require_setup, wait_until
+from checks.harness.wall_clock import delete_clock_files
 
 
 class Server:
@@ -73,6 +74,7 @@ class Server:
         if self.process and self.is_running():
             self.process.send_signal(signal_number)
             self.process.wait(self.cluster.stop_timeout_seconds)
+            delete_clock_files(self.process.pid)
 
     def erase_disk(self) -> None:
         self.stop()

@@ -14,3 +14,9 @@ def create_clock_environment(offset_file: Path) -> dict[str, str]:
         "FAKETIME_FORCE_MONOTONIC_FIX": "0",
         "NO_FAKE_STAT": "1",
     }
+
+
+def delete_clock_files(pid: int) -> None:
+    """Deletes the shared memory that libfaketime leaves behind in a killed process."""
+    for name in (f"faketime_shm_{pid}", f"sem.faketime_sem_{pid}"):
+        Path("/dev/shm", name).unlink(missing_ok=True)
