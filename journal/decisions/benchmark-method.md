@@ -18,7 +18,8 @@ so hides it. Here arrival times depend only on the seed and the rate.
 One generator thread, against a target that only formats the keys, offered 300,000 payments/s on 40
 million accounts with 0.55 to 0.58 cores in four of five seconds (1.1 in the other): about 1.9 µs a
 payment, ledger and histograms included. So the shared atomic histograms were kept, and per-thread ones
-were not built. Contention among several client threads at that rate was not measured.
+were not built. That figure omits the client library; [a later measurement](../measurements/generator-capacity.md)
+includes it.
 
 ## Unknown outcomes
 
