@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=55
 
 """`accept-loss` must resume a shard whose surviving replica missed the removal of a server that the newest map lacks."""
 import re

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=55
 
 """`accept-loss` must not create a second group while an intact quorum of the shard is only stopped.
 

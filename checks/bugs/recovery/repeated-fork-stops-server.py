@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=65
 
 """No running server may exit when a server that was down during `accept-loss` returns with its intact disk.
 
