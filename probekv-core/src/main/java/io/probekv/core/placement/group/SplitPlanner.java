@@ -47,6 +47,11 @@ final class SplitPlanner {
   private final ActionTable actions;
   private final NavigableMap<Integer, Split> splitsBySlot = new TreeMap<>();
 
+  /**
+   * The group accepts proposals again before the turn's end, at which a reservation is reported.
+   */
+  private boolean isReserving;
+
   SplitPlanner(Loop loop, PlacementGroup group, ReportTable reports, ActionTable actions) {
     this.loop = loop;
     this.group = group;
@@ -129,12 +134,14 @@ final class SplitPlanner {
   }
 
   private void startSplits(List<Integer> slots) {
-    if (slots.isEmpty() || !group.canPropose()) {
+    if (slots.isEmpty() || isReserving || !group.canPropose()) {
       return;
     }
+    isReserving = true;
     group.reserveShardIds(
         slots.size(),
         firstShardId -> {
+          isReserving = false;
           for (int i = 0; i < slots.size(); i++) {
             splitsBySlot.put(
                 slots.get(i),
