@@ -19,7 +19,7 @@ GENERAL_CODES = (
     DISCONNECTED,
 )
 COMMAND_CODES: dict[str, tuple[str, ...]] = {
-    "TXN.BEGIN": ("DUPLICATE", "CONDITION_FAILED"),
+    "TXN.BEGIN": ("DUPLICATE",),
     "TXN.COMMIT": ("CONDITION_FAILED", "OUTCOME_UNKNOWN"),
     "TXN.EXEC": ("CONDITION_FAILED", "OUTCOME_UNKNOWN", "IDEMPOTENCY_MISMATCH"),
     **dict.fromkeys(["SET", "MSET", "DEL", "INCRBY", "ADD"], ("OUTCOME_UNKNOWN",)),
@@ -95,7 +95,7 @@ def check_error(
     """Checks the code of `step`, after which `later_steps` must fail too."""
     description = describe_error(attempt, step)
     documented_codes = GENERAL_CODES + COMMAND_CODES.get(step.name, ())
-    if "MIN" in step.command:
+    if "MIN" in step.command or "IDEMPOTENCY" in step.command:
         documented_codes += ("CONDITION_FAILED",)
     if is_unconfirmed(attempt, step) or "PXAT" in step.command or is_stored_decline(attempt, step):
         documented_codes += ("OUTCOME_UNKNOWN",)

@@ -30,8 +30,14 @@ public final class RaftMessageInvariants implements Predicate<Envelope> {
   }
 
   private final Int2ObjectOpenHashMap<Group> groups = new Int2ObjectOpenHashMap<>();
+  private boolean allowsLostLogLeaders;
 
-  /** Checks {@code groupId} only from {@code term} on, in which an accepted loss resumes it. */
+  /** Ignores the leaders of terms before a resumption, which an isolated lost majority elects. */
+  public void allowLostLogLeaders() {
+    allowsLostLogLeaders = true;
+  }
+
+  /** Allows the loss of what {@code groupId} has committed, before it resumes in {@code term}. */
   public void resumeGroup(int groupId, long term) {
     Group group = groups.computeIfAbsent(groupId, unused -> new Group());
     group.firstTerm = term;
@@ -44,7 +50,8 @@ public final class RaftMessageInvariants implements Predicate<Envelope> {
     if (envelope.message() instanceof RaftMessage.Append append) {
       Group group = groups.computeIfAbsent(append.groupId(), unused -> new Group());
       LogPosition last = checkLogMatching(group, append, envelope);
-      if (append.header().catchUpId() == 0 && append.header().term() >= group.firstTerm) {
+      boolean isExempt = allowsLostLogLeaders && append.header().term() < group.firstTerm;
+      if (append.header().catchUpId() == 0 && !isExempt) {
         checkLeader(group, append, envelope);
         checkCommit(group, append, last, envelope);
       }

@@ -8,6 +8,7 @@ import io.probekv.core.replication.LossEpochs;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.peer.EpochMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.wire.ClusterVersions;
@@ -49,10 +50,34 @@ final class ClusterEpochTest extends LostDiskFixture {
     assertThat(forgotten).allMatch(server -> server.findStatus(2) == null);
   }
 
+  @Test
+  void tombstoneOfTheSurvivorGivesNoLostLogTheNewTerm() {
+    List<SimServer> forgotten = acceptLossWithoutTheNewVoters();
+    cluster.getServers().stream()
+        .filter(server -> !forgotten.contains(server))
+        .forEach(SimServer::start);
+    simulator.runForMs(5000);
+    moveReplica(2, survivor);
+    simulator.runUntil("the tombstone", 10_000, () -> survivor.findStatus(2) == null);
+    Runnable allowRemovals =
+        network.addFilter(sent -> !(sent.message() instanceof RaftMessage.Removed));
+
+    forgotten.forEach(server -> server.getDisk().crash(true));
+    forgotten.forEach(SimServer::start);
+
+    assertThat(
+            simulator.tryRunUntil(
+                5000, () -> forgotten.stream().anyMatch(ClusterEpochTest::hasALogInTheNewTerm)))
+        .isFalse();
+    allowRemovals.run();
+    checkAcceptedLogServesEverywhere();
+  }
+
   /** Until the first contact, they cannot be told from a majority that has suffered no fault. */
   @Test
   void isolatedMajorityOfTheLostLogServesOnlyItsOwnClients() {
     List<SimServer> forgotten = acceptLossWithoutTheNewVoters();
+    cluster.getRaftInvariants().allowLostLogLeaders();
     Runnable allowEpochs = holdMessages(message -> message instanceof EpochMessage);
     cluster.getServers().forEach(SimServer::start);
     simulator.runForMs(5000);
@@ -219,6 +244,11 @@ final class ClusterEpochTest extends LostDiskFixture {
     acceptLoss(2);
     commitValue(survivor, "accepted");
     return forgotten;
+  }
+
+  private static boolean hasALogInTheNewTerm(SimServer server) {
+    ReplicaStatus status = server.findStatus(2);
+    return status != null && status.lastIndex() > 0 && LossEpochs.isAfterLoss(status.term());
   }
 
   private List<SimServer> listResumedServers() {

@@ -61,6 +61,33 @@ class InterruptedGrowthTest {
     cluster.awaitConvergence();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 1", "false, 2", "true, 1", "true, 2"})
+  void groupResumesWithOneEmptyDiskAndAnInterruptedLearner(boolean isRebooted, int lostId) {
+    RaftServer learner = cluster.getServer(LEARNER_ID);
+    Runnable allowReplies =
+        cluster.network.addFilter(
+            sent ->
+                sent.to() != LEARNER_ID || !(sent.message() instanceof RaftMessage.RecoveryReply));
+    injectLegacyMembership(true);
+    cluster.runForMs(1000);
+    if (isRebooted) {
+      learner.losePower();
+      learner.startProcess();
+      cluster.runForMs(1000);
+    }
+    assertThat(learner.hasRole(Role.RECOVERING)).isTrue();
+
+    cluster.getServer(lostId).restartWithEmptyDisk();
+    cluster.network.partitionServers(List.of(1), List.of(2));
+    cluster.runForMs(3000);
+    cluster.network.healPartitions();
+    allowReplies.run();
+
+    cluster.commitValue();
+    cluster.awaitConvergence();
+  }
+
   @Test
   void voterWaitsIfItAndTheLearnerCouldHaveCommittedAPromotion() {
     commitLegacyMembership(false);
@@ -86,8 +113,14 @@ class InterruptedGrowthTest {
     assertThat(cluster.getServer(1).findStatus().possibleLoss()).contains("servers [1, 4]");
   }
 
-  /** Replaces the last entry of the leader 3, which then stops for good. */
   private void commitLegacyMembership(boolean hasBarrier) {
+    Membership membership = injectLegacyMembership(hasBarrier);
+    cluster.awaitConvergence();
+    assertThat(cluster.findLeaderStatus(0).committedMembership()).isEqualTo(membership);
+  }
+
+  /** Replaces the last entry of the leader 3, which then stops for good. */
+  private Membership injectLegacyMembership(boolean hasBarrier) {
     cluster.transferLeadership(3);
     cluster.awaitConvergence();
     cluster.stopMessageInvariants.run();
@@ -131,7 +164,6 @@ class InterruptedGrowthTest {
                 append.roundTripMs(),
                 append.incarnations())));
     cluster.commitValue();
-    cluster.awaitConvergence();
-    assertThat(cluster.findLeaderStatus(0).committedMembership()).isEqualTo(membership);
+    return membership;
   }
 }
