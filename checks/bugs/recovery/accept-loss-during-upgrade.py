@@ -2,6 +2,7 @@
 
 """`accept-loss` must refuse a mixed cluster, and must work while two unrelated servers of the old release are down.
 
+One that returns with the old release must exit, because it cannot quarantine a lost log.
 OLD_LAUNCHER is the launcher of release 1.1.0. --control leaves the unrelated servers running until they are upgraded.
 """
 
@@ -12,7 +13,7 @@ import time
 from checks.harness.process_cluster import KEYS, ProcessCluster, has_keys, try_command, write_keys
 from checks.harness.recovery_scenarios import confirm_loss, wait_for_listing
 from checks.harness.resp import RespError
-from checks.harness.script import IS_CONTROL, Result, log_event, require_setup, run_script, wait_until
+from checks.harness.script import IS_CONTROL, Result, log_event, run_script, wait_until
 
 
 def run_scenario() -> Result:
@@ -50,10 +51,13 @@ def run_scenario() -> Result:
         if not IS_CONTROL:
             cluster.launcher = old_launcher
             unrelated[0].start()
-            require_setup(wait_until(lambda: unrelated[0].fetch_page("/ready")[0], 30), "server 4 did not start")
-            if not isinstance(reply := try_command(unrelated[0], "GET", KEYS[0]), RespError):
-                return True, f"a server of the old release exchanged messages with the new epoch: {reply!r}"
-            unrelated[0].stop()
+            deadline = time.monotonic() + 30
+            while unrelated[0].is_running() and time.monotonic() < deadline:
+                if not isinstance(reply := try_command(unrelated[0], "GET", KEYS[0]), RespError):
+                    return True, f"a server of the old release exchanged messages with the new epoch: {reply!r}"
+                time.sleep(0.05)
+            if unrelated[0].is_running() or "too old for cluster version 3" not in unrelated[0].read_log():
+                return True, f"a server of the old release did not stop: {unrelated[0].describe_exit()}"
             cluster.launcher = new_launcher
             for server in unrelated:
                 server.start()

@@ -1,10 +1,12 @@
 package io.probekv.cli.status;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.probekv.cli.common.ServerReplies;
 import io.probekv.client.ClientOptions;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectRequest;
+import io.probekv.protocol.cluster.ClusterEpoch;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterReport(
     String clusterId,
     int clusterVersion,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int clusterEpoch,
     boolean healthy,
     List<ServerRow> servers,
     List<ShardHealth> shards,
@@ -154,6 +157,7 @@ public record ClusterReport(
     return new ClusterReport(
         clusterId,
         clusterVersion,
+        clusterEpoch,
         isHealthy(servers, merged, longBlockers),
         servers,
         merged,
@@ -200,6 +204,7 @@ public record ClusterReport(
             .mapToInt(status -> status.version().clusterVersion())
             .max()
             .orElse(0),
+        ClusterEpoch.getNumber(result.map().getEpochId()),
         isHealthy(servers, shards, longBlockers),
         servers,
         shards,

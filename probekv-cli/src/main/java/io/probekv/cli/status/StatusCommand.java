@@ -66,6 +66,9 @@ public final class StatusCommand implements Callable<Integer> {
         report.shards().size() - 1);
     printTotalSize(report);
     printLine("%s", report.describeVersions());
+    if (report.clusterEpoch() > 0) {
+      printLine("Cluster epoch %d, started by 'probekv accept-loss'", report.clusterEpoch());
+    }
     System.out.println();
     printLine(
         SERVER_ROW,

@@ -3,6 +3,7 @@ package io.probekv.cli.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.cli.common.ServerReplies;
+import io.probekv.core.placement.map.MembershipRules;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.InspectReply;
@@ -100,12 +101,14 @@ final class ClusterReportTest {
 
   @Test
   void shardIsDegradedWhileTheActiveServersAllowMoreReplicasOrZones() {
+    String tooFewReplicas =
+        "has 2 of 3 replicas, and gains no more; " + MembershipRules.MIGRATION_ADVICE;
     assertThat(diagnoseZones("a", "b")).isEmpty();
     assertThat(diagnoseZones("a", "a")).isEmpty();
-    assertThat(diagnoseZones("a", "b", "c")).containsExactly("has 2 of 3 replicas");
-    assertThat(diagnoseZones("a", "a", "a")).containsExactly("has 2 of 3 replicas");
+    assertThat(diagnoseZones("a", "b", "c")).containsExactly(tooFewReplicas);
+    assertThat(diagnoseZones("a", "a", "a")).containsExactly(tooFewReplicas);
     assertThat(diagnoseZones("a", "a", "b", "c"))
-        .containsExactly("has 2 of 3 replicas", "has too many replicas in one zone");
+        .containsExactly(tooFewReplicas, "has too many replicas in one zone");
   }
 
   /** Returns the causes of the shard on servers 1 and 2, in a cluster with these servers' zones. */

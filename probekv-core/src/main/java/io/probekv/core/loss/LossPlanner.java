@@ -123,6 +123,10 @@ public final class LossPlanner {
         obstacles.add(
             "A loss of shard %d is listed only while servers %s answer, even on empty directories."
                 .formatted(group.id(), listAwaitedServers(group)));
+      } else if (isCopyChanging(group)) {
+        obstacles.add(
+            "A server is still writing its copy of shard %d; list the losses again later."
+                .formatted(group.id()));
       } else if (isAwaitingParent(group, findBestCopy(group))) {
         obstacles.add(
             "The keys of shard %d are in a shard that missed the split, which must resume first."
@@ -181,9 +185,8 @@ public final class LossPlanner {
 
   /** Returns whether all members have answered, and nothing shows that the group is changing. */
   private boolean isStopped(ShardInfo group) {
-    return !hasCopy(
-            group,
-            copy -> copy.activity() == Activity.LEADING || copy.content() == Content.RETAINING)
+    return !hasCopy(group, copy -> copy.activity() == Activity.LEADING)
+        && !isCopyChanging(group)
         && listAwaitedServers(group).isEmpty()
         && !isResuming(group)
         // A server has not yet added its new child to its map.
@@ -193,6 +196,14 @@ public final class LossPlanner {
                     copy.has(Content.LOG)
                         && group.firstSlot() < copy.replica().firstSlot()
                         && copy.replica().firstSlot() < group.endSlot());
+  }
+
+  private boolean isCopyChanging(ShardInfo group) {
+    return hasCopy(group, copy -> copy.content() == Content.RETAINING)
+        || copiesByGroup.getOrDefault(Inventory.UNKNOWN_SHARD_ID, List.of()).stream()
+            .map(Copy::replica)
+            .anyMatch(
+                keys -> keys.firstSlot() < group.endSlot() && group.firstSlot() < keys.endSlot());
   }
 
   private boolean isResuming(ShardInfo group) {
@@ -233,7 +244,10 @@ public final class LossPlanner {
         .orElse(null);
   }
 
-  /** Adds the children whose splits {@code source} has missed, unless they have a copy. */
+  /**
+   * Adds the children whose splits {@code source} has missed, unless they or a later ancestor have
+   * a copy. So no child gets two sources.
+   */
   private List<ShardInfo> listResumedGroups(ShardInfo group, Copy source) {
     int endSlot = source.replica().endSlot();
     Stream<ShardInfo> children =
@@ -243,10 +257,19 @@ public final class LossPlanner {
                     shard.firstSlot() > group.firstSlot()
                         && source.coversSlot(shard.firstSlot())
                         && findBestCopy(shard) == null
+                        && !hasLaterAncestorCopy(shard, group)
                         && isStopped(shard));
     return Stream.concat(Stream.of(group), children)
         .map(resumed -> assignVoters(resumed, Math.min(resumed.endSlot(), endSlot)))
         .toList();
+  }
+
+  private boolean hasLaterAncestorCopy(ShardInfo child, ShardInfo ancestor) {
+    return streamCopies()
+        .anyMatch(
+            copy ->
+                copy.coversSlot(child.firstSlot())
+                    && copy.replica().firstSlot() > ancestor.firstSlot());
   }
 
   /** Keeps the map's voters, and completes those of an interrupted growth, preferring new zones. */

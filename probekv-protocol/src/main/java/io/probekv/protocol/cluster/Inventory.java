@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record Inventory(
     int serverId, @Fixed long processId, List<ClusterEpoch> epochs, List<Replica> replicas) {
+  /** The group id of slots whose keys are passing from one replica of the server to another. */
+  public static final int UNKNOWN_SHARD_ID = Integer.MAX_VALUE;
+
   /** What a replica stores of its group. */
   public enum Content {
     /** Nothing, or a part of a snapshot. */

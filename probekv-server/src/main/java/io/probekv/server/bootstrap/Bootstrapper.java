@@ -10,6 +10,7 @@ import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
+import io.probekv.protocol.cluster.ClusterEpoch;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.ServerInfo;
@@ -72,6 +73,8 @@ public final class Bootstrapper implements AutoCloseable {
   private volatile @Nullable MembershipFile latestFile;
 
   private boolean hasSaveFailed;
+
+  /** The cluster version of the file's copy, or 0 if the next write must replace it. */
   private int copyVersion;
 
   /** Reads the saved identity, if any. */
@@ -295,12 +298,26 @@ public final class Bootstrapper implements AutoCloseable {
    * the new server, whose join only a saved map can then answer. So does a new cluster epoch.
    */
   public void saveMap(ClusterMap map) {
-    unsavedMap.set(map);
     MembershipFile saved = getLatestFile();
-    if (map.getEpochId() != saved.map().getEpochId()
-        || (map.placementGroup().hasMember(saved.server().id())
-            && map.hasServerOutside(saved.map()))) {
+    if (map.getEpochId() != saved.map().getEpochId()) {
+      saveEpoch(map);
+      return;
+    }
+    unsavedMap.set(map);
+    if (map.placementGroup().hasMember(saved.server().id()) && map.hasServerOutside(saved.map())) {
       savePendingMap();
+    }
+  }
+
+  /** Throws if a write fails, because a restart would take the new logs into the previous epoch. */
+  private synchronized void saveEpoch(ClusterMap map) {
+    unsavedMap.set(null);
+    copyVersion = 0;
+    saveFile(getLatestFile().clusterVersion(), map);
+    if (hasSaveFailed) {
+      throw new IllegalStateException(
+          "cannot save cluster epoch %s in %s, whose disk may be full"
+              .formatted(ClusterEpoch.formatId(map.getEpochId()), directory.getPath()));
     }
   }
 

@@ -48,7 +48,7 @@ record MembershipFile(int clusterVersion, ServerInfo server, ClusterMap map, Boo
 
   private static final String FILE_NAME = "membership";
 
-  /** Written once per start and cluster version, for a server that has no seed to ask. */
+  /** Written once per start, cluster version and epoch, for a server that has no seed to ask. */
   private static final String COPY_NAME = "membership.copy";
 
   private static final int HEADER_BYTES = 2 * Integer.BYTES;

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import io.probekv.core.auth.Grant;
 import io.probekv.core.auth.Role;
+import io.probekv.core.runtime.Loop;
 import io.probekv.core.txn.ClientSession;
 import io.probekv.core.txn.Coordinator;
 import io.probekv.core.txn.lifecycle.ClientOrigin;
@@ -17,6 +18,7 @@ import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
+import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.FeedReply;
@@ -61,8 +63,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** This many requests without any reply are an upload, like one large frame. */
   private static final int MIN_UPLOAD_REQUEST_COUNT = 256;
 
-  /** No request has this id, so clients drop the reply. */
-  private static final long PROGRESS_REQUEST_ID = Long.MAX_VALUE;
+  /** No request has this id, so the reply completes none. */
+  private static final long NOTICE_REQUEST_ID = Long.MAX_VALUE;
 
   private static final int MAX_SMALL_PAGE_BYTES = 16 << 10;
   private static final Reply PAGE_REFUSAL =
@@ -86,6 +88,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private boolean isPaused;
   private long incompleteFrameBytes;
 
+  /** The cluster epoch of the last reply, or of the connection's start. */
+  private long epochId;
+
   /** The time of the first read after the last reply. */
   private long unansweredSinceMs = Long.MAX_VALUE;
 
@@ -96,6 +101,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     user = grant.user();
     context.getAuthenticator().trackGrants(channel, List.of(grant));
     this.expectedClusterId = expectedClusterId;
+    epochId = context.getLoop().getEpochId();
     writer = new FrameWriter(channel);
     flusher = new FlushScheduler(context.getLoop(), this::flushReplies);
   }
@@ -157,7 +163,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
     if ((incompleteFrameBytes > 0 || unansweredRequestCount >= MIN_UPLOAD_REQUEST_COUNT)
         && nowMs - unansweredSinceMs >= PROGRESS_PERIOD_MS) {
-      writeReply(writer, PROGRESS_REQUEST_ID, new Reply.Ok());
+      writeReply(writer, NOTICE_REQUEST_ID, new Reply.Ok());
       flushReplies();
     }
   }
@@ -340,11 +346,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       pauseReading(pauseMs);
     }
     if (channel.isActive()) {
+      reportNewEpoch();
       writeReply(writer, requestId, reply);
       flusher.flushAfterGap();
       if (!channel.isWritable()) {
         recordBufferUsage();
       }
+    }
+  }
+
+  /** A client that has a reply from the new epoch must refuse the servers of earlier ones. */
+  private void reportNewEpoch() {
+    Loop loop = context.getLoop();
+    if (epochId != loop.getEpochId()) {
+      epochId = loop.getEpochId();
+      writeReply(
+          writer, NOTICE_REQUEST_ID, new TxnReply.Pong(loop.getLoopCount(), 0, null, epochId));
     }
   }
 

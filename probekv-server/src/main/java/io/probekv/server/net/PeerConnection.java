@@ -16,7 +16,9 @@ import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.EpochMessage;
 import io.probekv.protocol.peer.LinkPing;
 import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.MalformedMessageException;
@@ -127,6 +129,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   void sendMessage(PeerMessage message) {
     if (sentEpochId != loop.getEpochId()) {
+      if (sentEpochId == 0) {
+        // It stops a server of an earlier release, which could serve a lost log indefinitely.
+        CODEC.write(
+            writer.beginMessage(), new PlacementMessage.KnownClusterVersion(ClusterVersions.THIRD));
+      }
       // The unwritten messages are from the previous epoch.
       sentEpochId = loop.getEpochId();
       pendingMessages.clear();

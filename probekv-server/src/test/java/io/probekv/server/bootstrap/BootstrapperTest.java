@@ -10,6 +10,7 @@ import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.BootstrapPlan;
+import io.probekv.protocol.cluster.ClusterEpoch;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.MapDelta;
 import io.probekv.protocol.cluster.ReleaseInfo;
@@ -30,6 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BootstrapperTest {
   private static final ServerInfo SERVER = new ServerInfo(1, "a", "127.0.0.1:7400");
+  private static final ClusterEpoch EPOCH =
+      new ClusterEpoch(ClusterEpoch.createId(1, 5), List.of());
 
   @TempDir Path directory;
   private DataDirectory dataDirectory;
@@ -127,6 +130,31 @@ class BootstrapperTest {
     }
     assertThat(dataDirectory.readIdentity()).isEqualTo(new ServerIdentity(7, 1));
     assertThat(directory.resolve("damaged-1.membership")).hasContent("damaged");
+  }
+
+  @Test
+  void copyOfADamagedFileHasTheLastClusterEpoch() throws IOException {
+    initializeCluster();
+    try (Bootstrapper bootstrapper = createBootstrapper("a")) {
+      bootstrapper.saveMap(bootstrapper.awaitMembership().map().mergeEpochs(List.of(EPOCH)));
+    }
+    Files.writeString(directory.resolve("membership"), "damaged");
+    try (Bootstrapper bootstrapper = createBootstrapper("a")) {
+      assertThat(bootstrapper.awaitMembership().map().getEpochId()).isEqualTo(EPOCH.id());
+    }
+  }
+
+  @Test
+  void failedWriteIsAnErrorOnlyForANewClusterEpoch() throws IOException {
+    initializeCluster();
+    try (Bootstrapper bootstrapper = createBootstrapper("a")) {
+      ClusterMap map = bootstrapper.awaitMembership().map();
+      Files.createDirectories(directory.resolve("membership.tmp/child"));
+
+      bootstrapper.saveClusterVersion(ReleaseInfo.getCurrent().newestVersion());
+      assertThatThrownBy(() -> bootstrapper.saveMap(map.mergeEpochs(List.of(EPOCH))))
+          .hasMessageContaining("cannot save cluster epoch 1-");
+    }
   }
 
   @Test

@@ -168,6 +168,26 @@ final class ClusterEpochTest extends LostDiskFixture {
     checkAcceptedLogServesEverywhere();
   }
 
+  /** The child's keys are in transit between two replicas of the survivor too. */
+  @Test
+  void noLossIsListedWhileTheSourceWritesItsCopies() {
+    commitValue(coordinator, "accepted");
+    simulator.runForMs(500);
+    survivor.kill();
+    splitAt(secondKey.getSlot());
+    destroyDisks(victims);
+    survivor.getDisk().setExtraLatencyMicros(300_000);
+    requestAcceptance(2);
+
+    for (int i = 0; i < 100; i++) {
+      assertThat(operator.collectInventories().listLosses()).isEmpty();
+      simulator.runForMs(50);
+    }
+
+    survivor.getDisk().setExtraLatencyMicros(0);
+    checkAcceptedLogServesEverywhere();
+  }
+
   @Test
   void firstServerRefusesTheSecondOfTwoConcurrentPlans() {
     destroyDisks(victims);

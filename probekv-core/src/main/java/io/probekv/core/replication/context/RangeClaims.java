@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,14 @@ public final class RangeClaims {
 
   public synchronized void releaseClaim(Object owner) {
     claimsByOwner.remove(owner);
+  }
+
+  /** Returns the ranges of each owner that is not in {@code owners}, unless it has none. */
+  public synchronized List<List<KeyRange>> listClaimsExcept(Set<?> owners) {
+    return claimsByOwner.entrySet().stream()
+        .filter(claim -> !owners.contains(claim.getKey()) && !claim.getValue().isEmpty())
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   /** Returns whether {@code ranges} are known to overlap no claim except that of {@code owner}. */

@@ -5,6 +5,8 @@ import io.probekv.core.replication.KeyRanges;
 import io.probekv.core.replication.apply.AppliedState;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.recovery.Recovery;
+import io.probekv.core.storage.KeyRange;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Inventory;
 import io.probekv.protocol.cluster.Inventory.Activity;
 import io.probekv.protocol.cluster.Inventory.Content;
@@ -119,6 +121,24 @@ final class LossResumer {
         replica.storedState.getRecord().getRetainedTimestamp(),
         List.copyOf(replica.state.log().getMembership().getMembers()),
         recovery == null ? List.of() : recovery.listLostQuorum());
+  }
+
+  /** Describes the keys of a replica that is being replaced, forked or deleted. */
+  static Inventory.Replica describeClaim(List<KeyRange> ranges) {
+    int endSlot = KeyRanges.getEndSlot(ranges);
+    return new Inventory.Replica(
+        endSlot == 0 ? ClusterMap.PLACEMENT_GROUP_ID : Inventory.UNKNOWN_SHARD_ID,
+        null,
+        Content.RETAINING,
+        Activity.INTACT,
+        KeyRanges.getFirstSlot(ranges),
+        endSlot,
+        0,
+        0,
+        0,
+        0,
+        List.of(),
+        List.of());
   }
 
   private Activity getActivity(Replica replica) {

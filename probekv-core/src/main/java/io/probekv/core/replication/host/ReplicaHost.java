@@ -8,6 +8,7 @@ import io.probekv.core.replication.apply.Applier;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.context.Timeouts;
 import io.probekv.core.replication.raft.LeaderState;
+import io.probekv.core.replication.state.StoredState;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.storage.LogStore;
 import io.probekv.core.storage.Store;
@@ -19,6 +20,7 @@ import io.probekv.protocol.cluster.Resumption;
 import io.probekv.protocol.peer.RaftMessage;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -199,17 +201,27 @@ public final class ReplicaHost {
                 new ClusterReply.Resumed(List.copyOf(resumedIds), List.copyOf(refusedIds))));
   }
 
-  /** Describes the replicas of all loops, after the tasks that those have already received. */
+  /**
+   * Describes the replicas of all loops, after the tasks that those have already received. It adds
+   * the claimed keys that belong to none of them, so that it omits no copy.
+   */
   public void collectInventory(Consumer<List<Inventory.Replica>> onCollected) {
     List<Inventory.Replica> entries = new ArrayList<>();
+    Set<StoredState> describedStates = new HashSet<>();
     localReplicas.visitHosts(
         context.loop,
         host -> {
-          host.table.getReplicas().stream()
-              .map(host.lossResumer::describeReplica)
-              .forEach(entries::add);
+          for (Replica replica : host.table.getReplicas()) {
+            entries.add(host.lossResumer.describeReplica(replica));
+            describedStates.add(replica.storedState);
+          }
         },
-        () -> onCollected.accept(entries));
+        () -> {
+          context.rangeClaims.listClaimsExcept(describedStates).stream()
+              .map(LossResumer::describeClaim)
+              .forEach(entries::add);
+          onCollected.accept(entries);
+        });
   }
 
   /** Applies {@link ReplicaListener#findResumptionTerm} after it has changed. */
