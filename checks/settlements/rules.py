@@ -71,8 +71,7 @@ def get_claim(attempt: Attempt) -> str:
         if step.name == "TXN.DECLINE":
             return "DECLINED"
         return "NO_RECORD" if str(step.reply).startswith("DECLINED") else "COMMITTED"
-    # A restarted server cannot tell whether its token's decline was stored.
-    if step.code in UNKNOWN_CODES or (step.name, step.code) == ("TXN.DECLINE", "UNAVAILABLE"):
+    if step.code in UNKNOWN_CODES:
         return "UNKNOWN"
     if step.code in RETRYABLE_CODES or (attempt.kind == "rollback" and step.code == "ERR"):
         return "ABORTED"

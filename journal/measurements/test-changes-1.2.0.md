@@ -16,6 +16,7 @@ against the commit before its fix.
 | Javadoc's lint, and the client's Javadoc and source jars | Not listed. They belong to `package` without `-Dquick`, and `java-lint` ended at `test-compile`. | `java-lint` runs `verify` without tests. |
 | `RaftMessageInvariants` | After an accepted loss it ignored all leaders of earlier terms, in every test and seed, because an isolated lost majority is a stated limit. | Only the one test of that limit is exempt. 800 seeds of the two ranges with losses pass. |
 | `checks/error_rules.py` | Every `TXN.BEGIN` could get `CONDITION_FAILED`, because declines are stored. | Only one with `IDEMPOTENCY` can. |
+| `checks/settlements/rules.py` | `UNAVAILABLE` from `TXN.DECLINE` counted as unknown, because a restarted owner gave it although the record was stored. That code promises that nothing committed, so the server was wrong. | The rule is strict again, and the reply is `OUTCOME_UNKNOWN`. `TokenFaultTest.storedDeclineIsUnknown...` failed before. The reviewer wrote this fix. |
 | `recovery/{unconfirmed-parent-blocks-drain,upgraded-server-unready-after-move,unfinalized-stripe-credits-lost}`, `storage/mixed-snapshot-not-resent` | Deleted as tests of 1.0.0's servers. But they move replicas and send snapshots during an upgrade, which is promised from 1.1.0. | They hold with 1.1.0, and their old limits. |
 | `client/stopping-leader-refuses-old-client`, `outcomes/old-client-kept-age-*` | Deleted as tests of 1.0.0's client. No other script used `withAge`. | They hold with the client of 1.1.0. |
 | `UnfinalizedLossTest` | Deleted with cluster version 1. But a loss is also accepted before the finalization of version 3. | Four cases run at version 2. The other two tested 1.0.0's formats. |
@@ -36,7 +37,6 @@ One restored script first failed its set-up, because the reviewer's own Maven ru
 | `ExecutionTest.blockedRepeatWithoutAWindow...` | The outcome within 3 s without a lock timeout; now 11 s | The window of 1.0.0's clients is removed. | Accepted. The limit kept the repeat within the record's 6 s, and the record now lives an hour. |
 | `checks/bugs/history/checker/checker.py` | A justification for a decline that repeats a stored one | That attempt has no operations. | Accepted, with a gap: a decline whose first reply was lost is not justified. `ledger_rules.py` does justify it. |
 | `checks/ledger_rules.py`, `checks/settlements` | A repeated decline's cause during the repeat; it counts from the first copy | Declines are stored. | Accepted. No copy may have applied, which is new. |
-| `checks/settlements/rules.py` | That `UNAVAILABLE` from `TXN.DECLINE` means that nothing was written | A restarted server gives that error, although the record may be stored. | **Not accepted.** The error table promises that nothing committed, so the reply should be `OUTCOME_UNKNOWN`. |
 | `MoveSimulation` | Random faults in groups of one and two voters | Growth is removed. | Accepted. Such groups still open, and have only scripted tests. |
 | `InterruptedGrowthTest`, two moved cases | A real promotion that the survivor missed | Likewise | Accepted. The recovering servers have the same state without it. |
 | `AcceptLossTest.parentWhoseMapLacksTheChild...` | A commit at a resumed parent whose map lacks the child | The plan carries the map. | Accepted: the set-up asserts that the state no longer arises. |

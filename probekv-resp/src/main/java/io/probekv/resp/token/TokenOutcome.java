@@ -3,6 +3,7 @@ package io.probekv.resp.token;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.TokenMessage;
+import io.probekv.protocol.peer.TxnToken;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +24,15 @@ record TokenOutcome(String user, Reply.@Nullable Failure failure, long commitChe
    * Returns the reply to {@code step} if its transaction is not open, and its outcome cannot be
    * learned for {@code reason}.
    */
-  static Reply answerUnknown(TokenMessage.Step step, String reason) {
+  static Reply answerUnknown(TxnToken token, TokenMessage.Step step, String reason) {
     if (step instanceof TokenMessage.Rollback) {
       return OK;
     }
+    boolean mayHaveWritten =
+        step instanceof TokenMessage.Commit
+            || (step instanceof TokenMessage.Decline && !token.isReadOnly());
     return Reply.Failure.of(
-        step instanceof TokenMessage.Commit ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
-        reason);
+        mayHaveWritten ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE, reason);
   }
 
   Reply answerStep(TokenMessage.Step step) {

@@ -178,7 +178,8 @@ public final class TokenRouter {
     } else if (token.serverId() == loop.getServerId() && loopIndex == loop.getLoopIndex()) {
       table.executeStep(connectionId, user, token, step, callback);
     } else if (token.serverId() <= 0) {
-      callback.accept(TokenOutcome.answerUnknown(step, describeOwner(token, "is not a member")));
+      callback.accept(
+          TokenOutcome.answerUnknown(token, step, describeOwner(token, "is not a member")));
     } else {
       startCall(new Call(createRequest(connectionId, user, token, step), callback));
     }

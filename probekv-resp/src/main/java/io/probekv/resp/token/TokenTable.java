@@ -99,7 +99,9 @@ public final class TokenTable {
     } else {
       callback.accept(
           TokenOutcome.answerUnknown(
-              step, "the token is not known: its server has restarted, or it ended long ago"));
+              token,
+              step,
+              "the token is not known: its server has restarted, or it ended long ago"));
     }
   }
 

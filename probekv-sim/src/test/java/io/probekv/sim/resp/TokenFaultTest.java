@@ -101,6 +101,18 @@ class TokenFaultTest {
   }
 
   @Test
+  void storedDeclineIsUnknownAfterARestartOfItsOwner() {
+    String decline = "TXN.DECLINE " + owner.beginTransaction("IDEMPOTENCY id");
+    assertThat(owner.runCommand(decline)).isEqualTo("+OK");
+    resp.killServer(1);
+    resp.simulator.runForMs(2_000);
+    resp.startServer(1);
+
+    assertThat(otherServer.runCommand(decline)).startsWith("-OUTCOME_UNKNOWN");
+    assertThat(observer.runCommand("TXN.OUTCOME id")).isEqualTo("+DECLINED");
+  }
+
+  @Test
   void oldestOutcomesAreForgottenAndThenUnknown() {
     String commit = "TXN.COMMIT " + owner.beginTransaction("") + " ADD a 1";
     assertThat(owner.runCommand(commit)).isEqualTo("+OK");
