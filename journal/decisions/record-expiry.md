@@ -46,16 +46,16 @@ The rewrite now keeps at least the TTL that it has read.
 ## What it replaces, and what had to stay
 
 Deleted: the 250 ms wait after an idle gap, the windows derived from the ages of 1.0.0 clients, the pause detection for Java connections, and the
-round trip in which a `TXN.EXEC` with a lifetime locked its record first. The plan was to delete two more. Both plans were wrong.
+round trip in which a `TXN.EXEC` with an expiry, or a lifetime of an hour or more, locked its record first. The plan was to delete two more. Both plans were wrong.
 
 | Kept | Why |
 |---|---|
-| The dating of RESP input, in `resp.version2`, used only before `upgrade finalize` | An old server stores the record of a resend for its bare `EX`, while the first copy waits in a paused new server's socket. The minimum of an hour does not reach that record. |
+| The dating of RESP input, in `resp.dating`, for lifetimes under an hour, and for all before `upgrade finalize` | An old server stores the record of a resend for its bare `EX`, while the first copy waits in a paused new server's socket. The minimum of an hour does not reach that record. Nor does it reach the record of a Java call with `withRecordTtl`: the first version dated nothing after the finalization, and an independent model tester paid twice with such a record of 6 s and an `EX 6` repeat that waited 7 s for a lock. A window from the command's reading would fix that case, but not a pause of the server, which 1.1.0 covered. A minimum of an hour for Java too would end records of 60 s. |
 | The window of `execute` with `withRecordTtl`, and its estimate of the coordinator's time | A deadline from the client's wall clock would refuse every payment once the cluster's time is ahead by half a TTL, as after one restart with wrong clocks. And two calls have two deadlines, so they would be safe only while clocks agree, which [has failed before](../bugs/deadline-with-unsynchronized-clocks.md). The client sends such a call to the record's leader, so its first lock crosses no network. Clients of 1.1.0 need the same path. |
 
 ## Costs
 
-- A request with an expiry and its prepares are about 15 bytes longer, and a cutoff about 13. No message is added at any cluster size, and `TXN.EXEC` with a lifetime saves two.
+- A request with an expiry and its prepares are about 15 bytes longer, and a cutoff about 13. No message is added at any cluster size, and such a `TXN.EXEC` saves two.
 - `EX 60` now keeps 60 times as many records: at 150,000 payments a second, 540 million instead of 9 million. `EXAT` has no minimum.
 - An expiry is judged in the cluster's time, which never goes back. After a start with clocks that were ahead, a nearer expiry is refused for good, also in a restored
   copy. `TIME` shows that time.

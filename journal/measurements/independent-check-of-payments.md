@@ -72,7 +72,7 @@ of a payment there have the same kind of record.
 | | Finding | State |
 |---|---|---|
 | 1 | A repeat with an earlier expiry, at a server with a slow wall clock, shortened the record, even if it got `IDEMPOTENCY_MISMATCH`. An unchanged resend then paid twice. `slow-clock-shortens-record.py` | Fixed; the script failed before and holds now |
-| 2 | A command with `EX 6` assumed that any record of its key lives for an hour. One from `withRecordTtl` lives 6 s, so a repeat that waited 7 s for a lock paid twice. Release 1.1.0 did not. `command-outlives-java-record.py` | Open |
+| 2 | A command with `EX 6` assumed that any record of its key lives for an hour. One from `withRecordTtl` lives 6 s, so a repeat that waited 7 s for a lock paid twice. Release 1.1.0 did not. `command-outlives-java-record.py` | Fixed: a command with a lifetime under an hour keeps its window. |
 | 3 | The documents did not say that servers and clients of 1.1.0 store no decline of a transaction, or that an expiry needs `upgrade finalize`. | Documented |
 | 4 | The limit of 128 bytes for a decline's reason was undocumented, and `txn.decline(null)` failed on the event loop. | Documented and fixed |
 | 5 | `runIdempotent` does not extend a record to a later expiry, unlike the other forms. | Documented |

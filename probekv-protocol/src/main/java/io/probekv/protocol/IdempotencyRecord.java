@@ -24,7 +24,7 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
   public static final long UNTIL_EXPIRY_TTL_MS = 1;
 
   /** The least TTL for a request that carries no time, so that no server can tell its age. */
-  private static final long MIN_UNDATED_TTL_MS = 3_600_000;
+  public static final long MIN_UNDATED_TTL_MS = 3_600_000;
 
   /** Why a request may not commit any more. Released clients match this text. */
   public static final String MAY_HAVE_EXPIRED =

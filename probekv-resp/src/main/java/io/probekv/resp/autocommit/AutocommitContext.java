@@ -5,7 +5,7 @@ import io.probekv.protocol.retry.RetryBudget;
 import io.probekv.protocol.retry.RetryPolicy;
 import io.probekv.resp.attempt.ClientIdentity;
 import io.probekv.resp.attempt.CoordinatorAccess;
-import io.probekv.resp.version2.PauseMonitor;
+import io.probekv.resp.dating.PauseMonitor;
 
 /** What one loop's commands share if each is a whole transaction that the server retries. */
 public final class AutocommitContext {

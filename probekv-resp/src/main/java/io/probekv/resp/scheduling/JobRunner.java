@@ -1,6 +1,7 @@
 package io.probekv.resp.scheduling;
 
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.peer.TokenMessage;
@@ -72,13 +73,18 @@ final class JobRunner {
   }
 
   /**
-   * Returns whether {@code job} must commit within a window from its arrival. A server of cluster
-   * version 2 gives the record of its resend no more than the command's own TTL.
+   * Returns whether {@code job} must commit within a window from its arrival, because another copy
+   * may have stored the record for no more than the job's TTL. A Java call does, and so does a
+   * server of cluster version 2. After that version, a TTL of an hour outlasts every wait.
    */
   boolean needsDating(Job job) {
-    return ((job instanceof Job.Execute execute && execute.lifetime().ttlMs() > 0)
-            || (job instanceof Job.Begin begin && begin.options().lifetime().ttlMs() > 0))
-        && service.attempts.mayHaveVersion2Servers();
+    long ttlMs =
+        job instanceof Job.Execute execute
+            ? execute.lifetime().ttlMs()
+            : job instanceof Job.Begin begin ? begin.options().lifetime().ttlMs() : 0;
+    return ttlMs > 0
+        && (ttlMs < IdempotencyRecord.MIN_UNDATED_TTL_MS
+            || service.attempts.mayHaveVersion2Servers());
   }
 
   /** Returns {@code job} with the key of the record that it writes, if this loop owns its token. */

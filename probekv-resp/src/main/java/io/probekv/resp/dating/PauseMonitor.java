@@ -1,4 +1,4 @@
-package io.probekv.resp.version2;
+package io.probekv.resp.dating;
 
 import io.probekv.core.runtime.Loop;
 import java.util.ArrayDeque;

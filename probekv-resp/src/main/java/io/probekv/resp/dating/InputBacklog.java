@@ -1,4 +1,4 @@
-package io.probekv.resp.version2;
+package io.probekv.resp.dating;
 
 import java.util.function.LongSupplier;
 
