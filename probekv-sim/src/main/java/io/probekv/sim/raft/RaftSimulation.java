@@ -253,9 +253,7 @@ final class RaftSimulation {
     if (lostGroupId != 0
         || duplicate != null
         || simulator.getNowMs() < lastClaimArrivalMs
-        || (isIdentityUnsettled
-            && !(cluster.hasConverged()
-                && cluster.servers.stream().allMatch(RaftServer::isActive)))) {
+        || (isIdentityUnsettled && !hasEveryProcessCaughtUp())) {
       return false;
     }
     isIdentityUnsettled = false;
@@ -271,6 +269,22 @@ final class RaftSimulation {
                 || leaderStatus.committedMembership().isVoter(server.id);
         if (!server.getProcess().isRunning()
             || (status == null ? isVoter : status.role() == ReplicaStatus.Role.RECOVERING)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** A leader's view does not suffice, because it may rest on the retired process's replies. */
+  private boolean hasEveryProcessCaughtUp() {
+    if (!cluster.hasConverged() || !cluster.servers.stream().allMatch(RaftServer::isActive)) {
+      return false;
+    }
+    for (int slot = 0; slot < ListModel.SLOT_COUNT; slot++) {
+      ReplicaStatus leaderStatus = requireNonNull(cluster.findLeaderStatus(slot));
+      for (int memberId : leaderStatus.membership().getMembers()) {
+        if (cluster.getServer(memberId).getOwnerStatus(slot).term() != leaderStatus.term()) {
           return false;
         }
       }
