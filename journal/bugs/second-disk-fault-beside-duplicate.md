@@ -8,3 +8,5 @@ duplicate's acknowledgement. So server 2 got an old disk 23 ms later, and a grou
 
 The schedule now also requires every member's own process to be in the leader's term. No check of the product changed. A process that is replaced within one
 term, and has the whole log, still counts as settled until it is told. The exact test needs the members' recorded incarnations, which no status shows.
+
+Over 150 seeds, the run has 1,493 lost disks and 140 duplicates, against 1,477 and 139 before.
