@@ -1,7 +1,7 @@
-# A review and an independent test found five gaps in the first cluster epochs
+# A review and an independent test found six gaps in the first cluster epochs
 
 A second model read every path between a lost log and an accepted one ([cluster-epoch.md](../decisions/cluster-epoch.md)), and a third followed the manual on real processes.
-Each test below was seen to fail without its fix.
+Each gap was reproduced before its fix.
 
 | Gap | Effect | Rule | Test |
 |---|---|---|---|
@@ -10,6 +10,15 @@ Each test below was seen to fail without its fix.
 | A client learned the epoch only from a ping or a map. | For up to 30 s after a reply from the accepted log, it still used a lost server. | A server announces a new epoch on each open connection, before the next reply. | `ClusterEpochProcessTest` |
 | A server of release 1.1.0 could not decode the epoch's marker, and only reconnected. | Two such voters would serve the lost log even after the first contact. | The marker follows the cluster version, which that release decodes and exits on. | `accept-loss-during-upgrade.py` |
 | A failed write of the map was only logged, and `membership.copy` kept the epoch of the start. | A restart could take the new terms into the previous epoch. | Both files have the epoch before the server enters it, or the server exits. | `BootstrapperTest` |
+| Two halves of a cluster each accepted a loss while the other was stopped, as the manual allowed. | They refused each other for good, although their shards were disjoint. The only remedy erased one half. | `accept-loss` starts an epoch that follows both histories, unless both have resumed the same keys. | `commonEpochJoinsServersThatHaveResumedDifferentShards`, `independent-epochs-refuse-each-other.py` |
+
+## Options for independent epochs
+
+| Option | Result |
+|---|---|
+| Require a majority of all servers for `accept-loss` | Erased servers count too, so two majorities need not share an epoch. It also blocks the recovery of a minority's shards. |
+| Let servers join their histories at the first contact | Three sides can form different pairs at once, and each join adds an epoch that needs another. |
+| Let the command join them | Chosen. It is an ordinary plan without resumptions, so servers and clients need no change. An epoch's number is compared only among the logs of the slots that it resumed. |
 
 ## Options for the inventory
 

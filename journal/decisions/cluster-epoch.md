@@ -46,7 +46,7 @@ raised terms without a cluster epoch. So does `Splitter`'s refusal of slots that
 | Keep the survivor's log, and append a membership | It needs a second path for missed splits, and one in which a sole voter commits the split. |
 | Delete the other replicas at once | If the source fails during the first snapshot, they are the last copies (`olderCopyRemainsUntilTheResumedShardHasALeader`). |
 | A server collects the inventories | It needs timeouts and messages that 1.1.0 refuses, so a running old server would look stopped. |
-| Merge independent epochs by a fixed winner | It would discard acknowledged commits without an operator. |
+| Merge independent epochs by a fixed winner | It would discard acknowledged commits without an operator. Those of disjoint shards are [joined](../bugs/cluster-epoch-review.md). |
 | Refuse before `upgrade finalize` | That command needs the placement group, which may be the lost one. The acceptance finalizes instead, once every answering server runs this release. |
 
 ## Costs

@@ -79,6 +79,9 @@ public final class AcceptLossCommand implements Callable<Integer> {
             connect, new InspectRequest.GetVersion(), InspectReply.Version.class);
     requireCurrentRelease(versions);
     LossPlanner planner = collectInventories(versions.map());
+    if (planner.hasIndependentEpochs()) {
+      return joinEpochs(planner);
+    }
     List<Loss> losses =
         planner.listLosses().stream()
             .filter(loss -> shardIds.isEmpty() || shardIds.contains(loss.getGroupId()))
@@ -121,6 +124,23 @@ public final class AcceptLossCommand implements Callable<Integer> {
             + " in cluster epoch "
             + ClusterEpoch.getNumber(plan.map().getEpochId())
             + ". Each serves once its copy has reached a second server.");
+    return 0;
+  }
+
+  /** Returns the exit code. */
+  private int joinEpochs(LossPlanner planner) throws IOException {
+    printLine(
+        "Some servers have accepted losses of different shards without each other, and exchange no"
+            + " messages. A common cluster epoch keeps each of those shards as it has resumed.");
+    if (!areLostMachinesOff || !shardIds.isEmpty()) {
+      printLine(
+          "Nothing was changed. To start it, omit --shards and repeat the command with"
+              + " --lost-machines-are-off");
+      return 1;
+    }
+    ClusterRequest.StartEpoch plan = planner.createPlan(List.of(), new SecureRandom().nextLong());
+    executePlan(plan, planner.listAnsweringServers());
+    printLine("Started cluster epoch " + ClusterEpoch.getNumber(plan.map().getEpochId()) + ".");
     return 0;
   }
 

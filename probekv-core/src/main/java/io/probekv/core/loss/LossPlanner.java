@@ -17,6 +17,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,27 +59,26 @@ public final class LossPlanner {
   private final Map<Integer, List<Copy>> copiesByGroup = new TreeMap<>();
   private final ClusterMap map;
 
+  /** Those of all servers. The map lacks some if {@link #hasIndependentEpochs} holds. */
+  private final List<ClusterEpoch> epochs;
+
   /**
    * Ignores the inventories from before the newest epoch. Throws {@link IllegalArgumentException}
-   * if two servers have accepted losses independently.
+   * if two servers have resumed the same keys independently.
    */
   public LossPlanner(ClusterMap knownMap, Collection<Inventory> inventories) {
+    Map<List<ClusterEpoch>, List<Integer>> serverIdsByHistory = new LinkedHashMap<>();
+    serverIdsByHistory.put(knownMap.epochs(), new ArrayList<>());
     ClusterMap merged = knownMap;
     for (Inventory inventory : inventories) {
       merged = merged.mergeEpochs(inventory.epochs());
+      serverIdsByHistory
+          .computeIfAbsent(inventory.epochs(), history -> new ArrayList<>())
+          .add(inventory.serverId());
     }
+    epochs = EpochHistories.joinHistories(serverIdsByHistory);
     for (Inventory inventory : inventories) {
-      long epochId = ClusterEpoch.getLastId(inventory.epochs());
-      if (!ClusterEpoch.includesEpoch(merged.epochs(), epochId)) {
-        throw new IllegalArgumentException(
-            "server %d is in cluster epoch %s, and others are in %s: both sides have accepted a"
-                    .formatted(
-                        inventory.serverId(),
-                        ClusterEpoch.formatId(epochId),
-                        ClusterEpoch.formatId(merged.getEpochId()))
-                + " loss without the other; restart the servers of one side on empty directories");
-      }
-      if (epochId == merged.getEpochId()) {
+      if (ClusterEpoch.getLastId(inventory.epochs()) == merged.getEpochId()) {
         inventoriesByServer.put(inventory.serverId(), inventory);
       }
     }
@@ -106,9 +106,19 @@ public final class LossPlanner {
     return List.copyOf(inventoriesByServer.keySet());
   }
 
+  /**
+   * Returns whether servers have resumed different groups without each other. They exchange no
+   * messages until a plan without losses has started an epoch that follows all of theirs.
+   */
+  public boolean hasIndependentEpochs() {
+    return epochs.size() > map.epochs().size();
+  }
+
   /** Returns the losses that can be accepted now, in the order of the map. */
   public List<Loss> listLosses() {
-    return map.listGroups().stream().map(this::findLoss).filter(Objects::nonNull).toList();
+    return hasIndependentEpochs()
+        ? List.of()
+        : map.listGroups().stream().map(this::findLoss).filter(Objects::nonNull).toList();
   }
 
   /** Explains why groups that have lost disks are not among {@link #listLosses}. */
@@ -325,8 +335,7 @@ public final class LossPlanner {
             ClusterEpoch.createId((int) number, randomBits),
             resumptions.stream().map(Resumption::group).toList());
     return new ClusterRequest.StartEpoch(
-        map.mergeEpochs(Stream.concat(map.epochs().stream(), Stream.of(epoch)).toList()),
-        resumptions);
+        map.mergeEpochs(Stream.concat(epochs.stream(), Stream.of(epoch)).toList()), resumptions);
   }
 
   /** Earlier releases raised the terms of a group without starting a cluster epoch. */
@@ -337,7 +346,8 @@ public final class LossPlanner {
                     streamCopies().mapToLong(copy -> copy.replica().term()))
                 .map(LossEpochs::getEpoch),
             LongStream.of(
-                LossEpochs.decodeEpoch(map.version()), ClusterEpoch.getNumber(map.getEpochId())))
+                LossEpochs.decodeEpoch(map.version()),
+                ClusterEpoch.getNumber(ClusterEpoch.getLastId(epochs))))
         .max()
         .orElseThrow();
   }

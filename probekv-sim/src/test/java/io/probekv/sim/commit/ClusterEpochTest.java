@@ -222,6 +222,51 @@ final class ClusterEpochTest extends LostDiskFixture {
     checkAcceptedLogServesEverywhere();
   }
 
+  /** The second side has accepted one or two losses, so its number may equal the first's. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void commonEpochJoinsServersThatHaveResumedDifferentShards(int secondLossCount) {
+    List<SimServer> secondSide = listResumedServers();
+    List<SimServer> firstSide =
+        cluster.getServers().stream().filter(server -> !secondSide.contains(server)).toList();
+    secondSide.forEach(SimServer::kill);
+    acceptLossOfTwoDisks(firstSide);
+    commitWrite(firstSide.get(0), SimTransaction.createPut(firstKey, "first"));
+    firstSide.forEach(SimServer::kill);
+    for (int i = 0; i < secondLossCount; i++) {
+      acceptLossOfTwoDisks(secondSide);
+    }
+    commitValue(survivor, "accepted");
+    cluster.getServers().forEach(SimServer::start);
+    simulator.runForMs(5000);
+
+    LossPlanner planner = operator.collectInventories();
+    assertThat(planner.hasIndependentEpochs()).isTrue();
+    assertThat(planner.listLosses()).isEmpty();
+    operator.executePlan(planner.createPlan(List.of(), 1), planner.listAnsweringServers());
+
+    checkAcceptedLogServesEverywhere();
+    restartServers();
+    assertThat(readBothKeys()).containsExactly("first", "accepted");
+    assertThat(operator.collectInventories().hasIndependentEpochs()).isFalse();
+    destroyDisks(victims);
+    acceptLoss(2);
+    checkAcceptedLogServesEverywhere();
+  }
+
+  /** Starts only {@code servers}, of which the first keeps its disk. */
+  private void acceptLossOfTwoDisks(List<SimServer> servers) {
+    for (SimServer server : servers.subList(1, 3)) {
+      server.cutPower();
+      server.getDisk().wipe();
+    }
+    servers.forEach(SimServer::start);
+    simulator.runForMs(6000);
+    assertThat(operator.acceptLosses(groupId -> true)).isNotEmpty();
+    simulator.runForMs(10_000);
+    servers.forEach(this::trustDisk);
+  }
+
   @Test
   void acceptanceFinalizesTheUpgradeWithoutThePlacementGroup() {
     new LostDiskFixture(ClusterVersions.SECOND) {
