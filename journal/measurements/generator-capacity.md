@@ -40,10 +40,10 @@ A CPU profile at 50,000/s, without the compiler and the start-up:
 | The benchmark: arrivals, keys, records, ledger and histograms | 23% |
 | Garbage collection and the rest | 3% |
 
-**The limit was the default thread count, not the code.** Three client loops end near 230,000/s, and one arrival thread,
+**The limit was the default thread count, not the code.** By extrapolation, three client loops end near 230,000/s, and one arrival thread,
 at 2.3 µs a payment, near 430,000/s. The defaults are now one loop per 50,000/s, on at most three quarters of the CPUs, and
 one arrival thread per 150,000/s. Up to 150,000/s nothing changes, because more loops send smaller batches: two loops cost
-65% more CPU than one at the same rate, and the responder's CPU more than doubled.
+65% more CPU than one at the same rate, and the responder's CPU doubled.
 
 The first suspects were the shared atomic histograms and the ledger's 16 fee accounts. By estimate, the busiest cache line is
 then 10% occupied at 500,000/s, and all of them add 1 to 2 µs. Per-thread copies were not built. The runs below needed none.
