@@ -5,6 +5,7 @@ import os
 import re
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -18,6 +19,7 @@ from checks.runner.scheduler import Assignment
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 MIN_TIMEOUT_SECONDS = 600
+TMPFS_DIRECTORY, MIN_TMPFS_FREE_BYTES = "/dev/shm", 32 << 30
 
 
 class Verdict(StrEnum):
@@ -55,6 +57,15 @@ def get_idle_command() -> list[str]:
     return ["nice", "-n", "19"] if subprocess.run([*command, "true"], check=False).returncode else command
 
 
+def select_temporary_root(job: Job) -> str | None:
+    """Returns None for the default. Dozens of clusters on one disk wait for it more than for the CPUs."""
+    if not job.allows_tmpfs or not os.path.isdir(TMPFS_DIRECTORY):
+        return None
+    status = os.statvfs(TMPFS_DIRECTORY)
+    is_usable = status.f_bavail * status.f_frsize >= MIN_TMPFS_FREE_BYTES and not status.f_flag & os.ST_NOEXEC
+    return TMPFS_DIRECTORY if is_usable else None
+
+
 def get_timeout_seconds(assignment: Assignment) -> float:
     """A job that gets fewer CPUs than it declares, or only idle time, takes longer."""
     job = assignment.job
@@ -82,7 +93,11 @@ def run_job(
         "PYTHONPATH": str(REPOSITORY_DIRECTORY),
         "PYTHONUNBUFFERED": "1",
     }
-    with log_path.open("w") as log:
+    with (
+        log_path.open("w") as log,
+        tempfile.TemporaryDirectory(dir=select_temporary_root(job), ignore_cleanup_errors=True) as directory,
+    ):
+        environment["TMPDIR"] = directory
         subprocess.run(command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log, check=False)
     output = log_path.read_text(errors="replace").strip()
     report = json.loads(report_path.read_text()) if report_path.exists() else {}
