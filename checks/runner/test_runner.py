@@ -37,6 +37,12 @@ class SchedulerTest(unittest.TestCase):
         scheduler = Scheduler([create_job("exclusive", 3), create_job("shared", 1)], range(4), 100, range(9))
         self.assertEqual(list(start_jobs(scheduler)), ["exclusive"])
 
+    def test_two_spare_cpus_run_small_jobs_while_exclusive_jobs_wait(self):
+        jobs = [create_job(f"{kind}-{index}", cpus) for kind, cpus in [("own", 3), ("small", 1)] for index in range(3)]
+        started = start_jobs(Scheduler(jobs, range(5), 100, range(9)))
+        expected = {"own-0": (0, 1, 2), "small-0": (3, 4), "small-1": (3, 4)}
+        self.assertEqual({name: item.cpus for name, item in started.items()}, expected)
+
     def test_memory_and_ports_limit_the_jobs(self):
         jobs = [create_job(str(index), 0.5, memory_gb=2) for index in range(6)]
         self.assertEqual(len(start_jobs(Scheduler(jobs, range(3), 5, range(9)))), 2)

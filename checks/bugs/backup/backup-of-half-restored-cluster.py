@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=35
+# resources: cpus=1 memory_gb=2 seconds=45 tmpfs
 
 """Backup refuses a half-restored cluster. The control starts the backup after the interrupted restore, and not before it."""
 import time

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2 seconds=80
+# resources: cpus=1 memory_gb=2.5 seconds=85 tmpfs
 
 """Backup --continuous waits for a cluster that is down.
 

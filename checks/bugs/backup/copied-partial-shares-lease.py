@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=15
+# resources: cpus=1 memory_gb=1.5 seconds=15 tmpfs
 
 """Two resumed copies of one `.partial` file both succeed.
 

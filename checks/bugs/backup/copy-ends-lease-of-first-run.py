@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=20
+# resources: cpus=1 memory_gb=1.5 seconds=20 tmpfs
 
 """A backup succeeds although a copy of its `.partial` file is resumed and finishes first.
 

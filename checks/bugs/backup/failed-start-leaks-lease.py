@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2.5 seconds=65
+# resources: cpus=1 memory_gb=3 seconds=65 tmpfs
 
 """A backup that fails before it has anything to resume must not keep a lease. 64 leases refuse every backup.
 

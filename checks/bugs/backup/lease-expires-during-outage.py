@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2 seconds=35
+# resources: cpus=1 memory_gb=2.5 seconds=60 tmpfs
 
 """A running continuous backup waits for a cluster that is down.
 

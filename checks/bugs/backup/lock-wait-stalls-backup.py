@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=2 seconds=30
+# resources: cpus=3 memory_gb=2 seconds=40
 
 """A continuous backup has every change within about 250 ms, and saves every acknowledged commit on SIGTERM.
 

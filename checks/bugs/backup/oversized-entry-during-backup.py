@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=8.5 seconds=25
+# resources: cpus=1 memory_gb=8.5 seconds=45
 
 """A transaction within the limits must not stop its shard while a backup runs and one server of three is down.
 

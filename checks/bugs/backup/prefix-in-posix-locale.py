@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=10
+# resources: cpus=1 memory_gb=1.5 seconds=20 tmpfs
 
 """Restore succeeds only if the cluster equals the backup. The control uses the locale C.UTF-8 instead of POSIX."""
 from checks.harness.local_cluster import LocalCluster

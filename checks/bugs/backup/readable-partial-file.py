@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=0.5 seconds=10
+# resources: cpus=1 memory_gb=1 seconds=10 tmpfs
 
 """Only its owner can read a backup. FILE.partial exists, empty and with mode 0666; the control omits it."""
 from pathlib import Path

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2 seconds=65
+# resources: cpus=1 memory_gb=2 seconds=105
 
 """Restore must load an intact backup. docs/backup.md: "Changes beyond 64 MiB are sorted" in --temp-dir.
 

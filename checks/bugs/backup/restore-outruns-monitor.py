@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2 seconds=25
+# resources: cpus=1 memory_gb=2 seconds=60
 
 """`restore` succeeds on a target that has space for the data, also if a shard's keys exceed its share of the feed's space.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=0.5 seconds=15
+# resources: cpus=1 memory_gb=1 seconds=20 tmpfs
 
 """A resumed continuous backup must not report a time as restorable that cannot be restored.
 

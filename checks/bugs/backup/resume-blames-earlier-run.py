@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=25
+# resources: cpus=1 memory_gb=1.5 seconds=40 tmpfs
 
 """`restore --resume` must not report an application's writes when only the earlier run has written.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2 seconds=20
+# resources: cpus=1 memory_gb=2.5 seconds=50 tmpfs
 
 """A refused `backup --continuous` on an old copy of a directory must not stop the running backup of the original.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=20
+# resources: cpus=1 memory_gb=1.5 seconds=25 tmpfs
 
 """A continuous backup must have every commit up to the time that it reports as restorable.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=10
+# resources: cpus=1 memory_gb=1.5 seconds=15 tmpfs
 
 """A file that `backup` reports as written must be complete.
 

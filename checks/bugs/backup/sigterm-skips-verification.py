@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=0.5 seconds=15
+# resources: cpus=1 memory_gb=1 seconds=20 tmpfs
 
 """A resumed continuous backup that is stopped during its verification must not report a restorable range.
 No stop ends with the exit code of the signal.

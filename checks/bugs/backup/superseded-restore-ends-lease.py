@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=25
+# resources: cpus=1 memory_gb=2 seconds=45 tmpfs
 
 """An interrupted restore that continues must not make the run that has resumed it fail.
 

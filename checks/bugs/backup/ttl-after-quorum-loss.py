@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1.5 seconds=35
+# resources: cpus=3 memory_gb=1.5 seconds=45
 
 """A restored key has the TTL that it had left, plus at most 1 s. The control omits the loss of the quorum."""
 import signal, time

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=2 seconds=55
+# resources: cpus=3 memory_gb=2 seconds=50
 
 """A restored key has the TTL that it had left, plus at most 1 s.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1.5 memory_gb=1 seconds=50
+# resources: cpus=1.5 memory_gb=1.5 seconds=75 tmpfs
 
 """A call that races with ProbeKvClient.close() must end, with a result or an error.
 

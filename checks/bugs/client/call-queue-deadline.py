@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1.5 seconds=20
+# resources: cpus=3 memory_gb=1.5 seconds=15
 
 """withTimeout must also bound the wait in the client's call queue."""
 from checks.harness.java import JavaProgram

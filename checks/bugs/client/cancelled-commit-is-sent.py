@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=20
+# resources: cpus=1 memory_gb=2 seconds=25 tmpfs
 
 """Cancel or orTimeout on a future, before the commit is sent, must roll the transaction back."""
 from checks.harness.java import JavaProgram

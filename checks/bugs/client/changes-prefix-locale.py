@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=25
+# resources: cpus=1 memory_gb=2 seconds=30 tmpfs
 
 """`changes --prefix` with a non-ASCII prefix must print the matching commits, or else fail."""
 import json, subprocess, threading

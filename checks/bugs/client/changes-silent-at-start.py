@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=50
+# resources: cpus=1 memory_gb=2 seconds=50 tmpfs
 
 """While the cluster is unavailable, at the start too, `changes` must say so every 10 s."""
 import json, signal, subprocess, threading, time

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=3 seconds=30
+# resources: cpus=1 memory_gb=3.5 seconds=55 tmpfs
 
 """Connect must follow the majority of the listed addresses, and fail if there is none."""
 from checks.harness.java import JavaProgram

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1.5 seconds=25
+# resources: cpus=3 memory_gb=1.5 seconds=20
 
 """The client closes a connection only if its server leaves pings unanswered."""
 from checks.harness.java import JavaProgram

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=10
+# resources: cpus=1 memory_gb=2 seconds=15 tmpfs
 
 """A false IFABSENT in TXN.EXEC must give CONDITION_FAILED, also if the keys are not UTF-8."""
 import time

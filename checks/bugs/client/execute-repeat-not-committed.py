@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=15
+# resources: cpus=1 memory_gb=2 seconds=20 tmpfs
 
 """A repeated execute must not report "not committed" for a payment whose record is COMMITTED."""
 from checks.harness.java import JavaProgram

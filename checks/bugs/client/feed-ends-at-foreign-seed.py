@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=30
+# resources: cpus=1 memory_gb=2.5 seconds=30 tmpfs
 
 """`changes` must wait out a pause of its cluster, also if a minority of its seeds is in another cluster."""
 import signal, subprocess, time

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2 seconds=45
+# resources: cpus=1 memory_gb=2.5 seconds=55 tmpfs
 
 """A subscription must never deliver the commits of another cluster that is among its seeds."""
 import signal, threading, time

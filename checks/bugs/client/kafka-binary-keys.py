@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2 seconds=30
+# resources: cpus=1 memory_gb=2 seconds=45
 
 """The Kafka example must publish each write under its own key, also if the key is not UTF-8."""
 from checks.harness.kafka import KafkaExample

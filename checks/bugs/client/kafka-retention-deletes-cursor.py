@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=45
+# resources: cpus=1 memory_gb=1 seconds=50
 
 """The Kafka publisher must not silently skip commits that the feed still has, after Kafka's retention has deleted its cursor.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2.5 seconds=110
+# resources: cpus=1 memory_gb=3 seconds=135
 
 """The Kafka example must start on a store whose first scan takes more than a minute."""
 from concurrent.futures import ThreadPoolExecutor

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=15
+# resources: cpus=1 memory_gb=2 seconds=25 tmpfs
 
 """A getForUpdate of an overdue key must be granted once its transaction is the key's only holder.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=2.5 seconds=20
+# resources: cpus=3 memory_gb=2.5 seconds=40
 
 """A call that load control refuses is retried; it must not get the non-retryable TXN_TIMEOUT."""
 from checks.harness.java import JavaProgram

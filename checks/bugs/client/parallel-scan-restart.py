@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=20
+# resources: cpus=1 memory_gb=2 seconds=35 tmpfs
 
 """Slot ranges that one transaction scans in parallel must survive the restart of one server."""
 import signal, time

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=2 seconds=25
+# resources: cpus=3 memory_gb=2.5 seconds=25
 
 """Transactions whose parallel reads wait for a lock must not stop the servers for other clients.
 

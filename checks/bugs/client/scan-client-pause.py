@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=35
+# resources: cpus=1 memory_gb=2 seconds=35 tmpfs
 
 """A scan must survive 35 s without contact to its client; the documented limit is 2 minutes."""
 import signal, time

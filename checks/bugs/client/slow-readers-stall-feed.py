@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=3 seconds=25
+# resources: cpus=3 memory_gb=3 seconds=30
 
 """Four clients that steadily read large MGET replies must not stop the feed and a continuous backup.
 

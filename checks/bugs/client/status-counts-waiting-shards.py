@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2 seconds=35
+# resources: cpus=1 memory_gb=2.5 seconds=60 tmpfs
 
 """The first line of `status` must not count shards that await the cluster's time as available.
 

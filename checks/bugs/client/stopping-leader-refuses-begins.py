@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1.5 seconds=15
+# resources: cpus=3 memory_gb=1.5 seconds=20
 
 """A stopping server must not keep attracting the new transactions that it refuses.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=15
+# resources: cpus=1 memory_gb=0.5 seconds=15
 
 """An idle server must accept one transaction within the size limits.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=3 seconds=55
+# resources: cpus=3 memory_gb=3 seconds=40
 
 """The first page of a scan must not block the servers because its transaction began some seconds earlier.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=3 seconds=40
+# resources: cpus=3 memory_gb=3 seconds=30
 
 """On a healthy cluster, a scan must not get UNAVAILABLE for a shard that "has no reachable leader".
 

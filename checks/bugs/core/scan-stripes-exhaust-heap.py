@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=2.5 seconds=160
+# resources: cpus=3 memory_gb=2.5 seconds=125
 
 """Small scans read every stripe of every striped counter outside the memory budget, and a server runs out of heap.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1.5 seconds=35
+# resources: cpus=3 memory_gb=1.5 seconds=20
 
 """A condition on a striped counter must behave like one on a plain key, which takes a shared lock.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=2 seconds=50
+# resources: cpus=3 memory_gb=2 seconds=35
 
 """A holder's commit stays unread behind pipelined plain writes that wait for its lock.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1.5 seconds=25
+# resources: cpus=3 memory_gb=1.5 seconds=15
 
 """Requests that wait without a deadlock on an idle cluster must not be refused after a short pause of a server.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1.5 seconds=35
+# resources: cpus=3 memory_gb=1.5 seconds=30
 
 """A ring through keys whose number of shared holders varies around eight is not broken.
 

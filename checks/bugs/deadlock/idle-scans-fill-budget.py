@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=15
+# resources: cpus=1 memory_gb=1.5 seconds=15 tmpfs
 
 """The idle scans of one connection must not make the server refuse a light connection's writes.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=2.5 seconds=45
+# resources: cpus=3 memory_gb=2.5 seconds=35
 
 """A commit of 90,000 writes that waits for a holder must not cost that holder, or bystanders, their locks.
 

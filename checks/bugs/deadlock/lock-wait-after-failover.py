@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1.5 seconds=45
+# resources: cpus=3 memory_gb=1.5 seconds=30
 
 """After a leader change, one commit's lock wait again fails unrelated Java scans and blocks the start of a backup.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=55
+# resources: cpus=1 memory_gb=2 seconds=55 tmpfs
 
 """Without a fault, a commit that has waited over 13 s for a lock fails with OUTCOME_UNKNOWN or UNAVAILABLE.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=2 seconds=45
+# resources: cpus=3 memory_gb=2 seconds=30
 
 """The detector still saturates an idle cluster if many transactions each share a few keys with every other.
 

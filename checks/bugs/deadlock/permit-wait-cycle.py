@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1.5 seconds=20
+# resources: cpus=3 memory_gb=1.5 seconds=15
 
 """Two transactions that each hold the key that the other one requests both wait for a permit.
 

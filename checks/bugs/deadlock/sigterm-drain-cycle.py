@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1.5 seconds=20
+# resources: cpus=3 memory_gb=1.5 seconds=25
 
 """A graceful stop must let transactions finish that lock two keys in two requests.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=55
+# resources: cpus=1 memory_gb=2 seconds=55 tmpfs
 
 """Two transactions that take only shared locks get DEADLOCK once the keys' TTLs have passed.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=2.5 seconds=60
+# resources: cpus=3 memory_gb=2.5 seconds=50
 
 """The detector's own work on one burst of wide requests saturates an otherwise idle cluster.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1.5 seconds=15
+# resources: cpus=3 memory_gb=1.5 seconds=10
 
 """A withdrawn commit waits for one key alone, which hides its cycle through another key.
 

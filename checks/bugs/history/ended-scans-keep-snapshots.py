@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=45
+# resources: cpus=1 memory_gb=2 seconds=45 tmpfs
 
 """The only open scan of a cluster survives the loss of one server.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=15
+# resources: cpus=1 memory_gb=2 seconds=15 tmpfs
 
 """On a healthy cluster, a scan of keys that nobody locks or writes does not get UNAVAILABLE.
 

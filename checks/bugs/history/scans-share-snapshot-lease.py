@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=20
+# resources: cpus=1 memory_gb=2 seconds=75 tmpfs
 
 """A scan survives the loss of one server, although another scan with the same snapshot timestamp has ended.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=20
+# resources: cpus=1 memory_gb=2 seconds=25 tmpfs
 
 """After a command with a token gets an error, the transaction has ended: its locks are free and it cannot commit.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=40
+# resources: cpus=1 memory_gb=2 seconds=40 tmpfs
 
 """A feed with a retention of 1 h keeps a commit that is one minute old, whatever the wall clocks say.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=25
+# resources: cpus=1 memory_gb=2 seconds=25 tmpfs
 
 """The victim of a deadlock is its youngest member, and a retry eventually wins, whatever the wall clocks say.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=10
+# resources: cpus=1 memory_gb=2 seconds=20 tmpfs
 
 """A pipelined plain command gets LOCK_TIMEOUT only after a lock wait of its own.
 

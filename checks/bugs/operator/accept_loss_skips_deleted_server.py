@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=55
+# resources: cpus=1 memory_gb=2 seconds=70 tmpfs
 
 """`accept-loss` must resume a shard whose surviving replica missed the removal of a server that the newest map lacks."""
 import re

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=0.5 seconds=15
+# resources: cpus=1 memory_gb=1 seconds=20 tmpfs
 
 """A server must load a ca.crt that an editor saved as "UTF-8 with BOM", as the commands do.
 

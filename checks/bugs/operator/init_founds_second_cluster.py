@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=35
+# resources: cpus=1 memory_gb=1.5 seconds=35 tmpfs
 
 """`init` founds no cluster while a seed is unreachable or already in one.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=3 seconds=75
+# resources: cpus=3 memory_gb=3 seconds=65
 
 """`init` on each host founds one cluster, also if some hosts are not seeds.
 

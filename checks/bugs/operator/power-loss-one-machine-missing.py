@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=3 seconds=30
+# resources: cpus=3 memory_gb=1.5 seconds=35
 
 """After a power loss with one machine missing, `status` names that server and the remedy.
 

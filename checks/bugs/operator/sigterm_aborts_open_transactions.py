@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1 seconds=10
+# resources: cpus=3 memory_gb=1 seconds=5
 
 """On SIGTERM a server lets open transactions finish, for up to 5 s.
 

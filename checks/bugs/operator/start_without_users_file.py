@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=30
+# resources: cpus=1 memory_gb=1.5 seconds=45 tmpfs
 
 """A server that starts without users.txt must exit, fail /ready or raise ProbeKvCredentialsRefused.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=0.5 seconds=15
+# resources: cpus=1 memory_gb=1 seconds=15 tmpfs
 
 """Once a transaction is 5 s old and blocks another, `status` names it and `status --check` fails.
 

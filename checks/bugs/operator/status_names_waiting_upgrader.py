@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=20
+# resources: cpus=1 memory_gb=1.5 seconds=30 tmpfs
 
 """`status` must name a transaction that is 5 s old and blocks another.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=25
+# resources: cpus=1 memory_gb=2 seconds=45 tmpfs
 
 """One call of execute applies at most once if its record TTL is longer than its timeout, as docs/client-guide.md advises.
 

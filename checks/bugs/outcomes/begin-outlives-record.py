@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=15
+# resources: cpus=1 memory_gb=2 seconds=15 tmpfs
 
 """Two copies of the TXN.BEGIN IDEMPOTENCY payment of docs/resp.md, 0.5 s apart and with an EX or a PXAT of 5 s, apply once.
 

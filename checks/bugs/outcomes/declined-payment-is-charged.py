@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=12
+# resources: cpus=1 memory_gb=1 seconds=10 tmpfs
 
 """A payment that was declined under its idempotency key is never charged.
 

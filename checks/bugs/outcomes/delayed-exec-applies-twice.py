@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2 seconds=20
+# resources: cpus=1 memory_gb=2 seconds=20 tmpfs
 
 """A TXN.EXEC that the network delays beyond the lifetime of its record does not apply again.
 

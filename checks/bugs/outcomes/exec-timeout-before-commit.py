@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=15
+# resources: cpus=1 memory_gb=2 seconds=15 tmpfs
 
 """After a TXN.EXEC got TXN_TIMEOUT ("not committed", not retryable), no copy of it may commit.
 

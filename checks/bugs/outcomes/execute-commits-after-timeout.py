@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=15
+# resources: cpus=1 memory_gb=2 seconds=25 tmpfs
 
 """A payment whose last execute call got TXN_TIMEOUT does not commit after every call has returned.
 

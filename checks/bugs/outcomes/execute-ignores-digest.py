@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=0.5 seconds=5
+# resources: cpus=1 memory_gb=1 seconds=10 tmpfs
 
 """A key that is reused with another request digest gets IDEMPOTENCY_MISMATCH. The control uses runIdempotent."""
 from checks.harness.local_cluster import LocalCluster

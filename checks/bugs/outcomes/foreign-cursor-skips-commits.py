@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2 seconds=55
+# resources: cpus=1 memory_gb=2.5 seconds=80 tmpfs
 
 """A subscription and a continuous backup get every commit of their cluster, although one seed belongs to another cluster.
 

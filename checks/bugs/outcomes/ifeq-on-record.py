@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=0.5 seconds=5
+# resources: cpus=1 memory_gb=1 seconds=5 tmpfs
 
 """IFEQ is true for the value that GET returns. The key holds an idempotency record, or with --control a plain value."""
 from checks.harness.local_cluster import LocalCluster

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=20
+# resources: cpus=1 memory_gb=2 seconds=35 tmpfs
 
 """One call of execute or runIdempotent applies at most once, and an error other than OUTCOME_UNKNOWN means "not committed".
 

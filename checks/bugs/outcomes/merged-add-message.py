@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=8
+# resources: cpus=1 memory_gb=1 seconds=10 tmpfs
 
 """CONDITION_FAILED names an add that the client has sent, also if a transaction has several adds to one key.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=2 seconds=35 tmpfs
 
 """Copies of a TXN.EXEC that start within half of the record's TTL apply at most once, also during a rolling upgrade.
 

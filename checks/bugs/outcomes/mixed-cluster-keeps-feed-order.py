@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=3 seconds=50
+# resources: cpus=3 memory_gb=2 seconds=75
 
 """A cluster of two releases resumes after a restart with slow wall clocks, at a later time.
 

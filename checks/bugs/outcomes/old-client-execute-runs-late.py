@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1.5 memory_gb=2 seconds=55 tmpfs
 
 """One execute of the previous release's client applies at most once, also if a copy waits in a paused server's socket.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=40
+# resources: cpus=1 memory_gb=2 seconds=40 tmpfs
 
 """A consumer that runs throughout an outage gets every commit.
 

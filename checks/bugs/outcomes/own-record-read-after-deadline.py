@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=0.5 seconds=15
+# resources: cpus=1 memory_gb=1 seconds=15 tmpfs
 
 """Copies of a runTransaction with withIdempotent and withRecordTtl that start within half of the TTL apply at most once.
 

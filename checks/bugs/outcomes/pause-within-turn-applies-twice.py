@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=0.5 seconds=45
+# resources: cpus=3 memory_gb=0.5 seconds=55
 
 """A resent TXN.EXEC must not apply again when its shard's leader is paused between reading the resend and preparing it.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=0.5 seconds=30
+# resources: cpus=3 memory_gb=0.5 seconds=45
 
 """A repeated TXN.BEGIN IDEMPOTENCY must not get a token when its server is paused while it handles the command.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1.5 seconds=50
+# resources: cpus=3 memory_gb=2 seconds=55
 
 """Restore --time T has no commit that began after T, while all wall clocks are right.
 

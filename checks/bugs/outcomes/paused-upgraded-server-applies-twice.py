@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=2 seconds=30
+# resources: cpus=3 memory_gb=1.5 seconds=25
 
 """During a rolling upgrade, a TXN.EXEC in a paused server's socket does not outlive the record of its resend.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=0.5 seconds=25
+# resources: cpus=1 memory_gb=1.5 seconds=25 tmpfs
 
 """A user who was removed from users.txt is disconnected.
 

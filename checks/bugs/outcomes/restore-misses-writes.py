@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=35
+# resources: cpus=1 memory_gb=1.5 seconds=50 tmpfs
 
 """Restore succeeds only if the cluster equals the backup.
 

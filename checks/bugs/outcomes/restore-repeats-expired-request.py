@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=25
+# resources: cpus=1 memory_gb=1.5 seconds=30 tmpfs
 
 """A request whose record has expired does not apply again in a restored cluster, whatever its clocks.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=35
+# resources: cpus=1 memory_gb=2 seconds=60 tmpfs
 
 """Restore --time T has every commit that was acknowledged before T, while all wall clocks are right.
 

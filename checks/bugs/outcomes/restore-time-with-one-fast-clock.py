@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1.5 seconds=35
+# resources: cpus=3 memory_gb=1.5 seconds=45
 
 """Restore --time T has every commit that was acknowledged before T, although one server's wall clock is 0.9 s ahead.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=45
+# resources: cpus=1 memory_gb=2 seconds=50 tmpfs
 
 """Restore --time T has no commit that began after T, although one server's wall clock is an hour behind.
 

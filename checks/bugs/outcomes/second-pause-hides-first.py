@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=20
+# resources: cpus=1 memory_gb=2 seconds=20 tmpfs
 
 """A TXN.EXEC that waited in a paused server's socket must not apply after its resend's record has expired.
 

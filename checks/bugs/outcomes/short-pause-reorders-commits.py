@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1.5 seconds=20
+# resources: cpus=3 memory_gb=1.5 seconds=25
 
 """A snapshot that sees a commit must see one that was acknowledged 200 ms before that commit began.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=0.5 seconds=20
+# resources: cpus=3 memory_gb=0.5 seconds=25
 
 """Short pauses of a server must not make it refuse new payments as too old.
 

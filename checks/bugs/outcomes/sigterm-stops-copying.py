@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=2.5 seconds=25
+# resources: cpus=3 memory_gb=2.5 seconds=20
 
 """On SIGTERM, backup --continuous saves acknowledged commits for up to 5 s.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2 seconds=50
+# resources: cpus=1 memory_gb=2.5 seconds=65 tmpfs
 
 """A commit that starts after a restart is ordered after every commit that was acknowledged before it.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1 seconds=25 tmpfs
 
 """Before `upgrade finalize`, copies of an execute that start within half of the record's TTL apply at most once.
 

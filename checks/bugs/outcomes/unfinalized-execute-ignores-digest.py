@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1 seconds=10 tmpfs
 
 """Before `upgrade finalize`, an execute that reuses a key with another request digest does not succeed.
 

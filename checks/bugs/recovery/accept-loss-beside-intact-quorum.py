@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=55
+# resources: cpus=1 memory_gb=2 seconds=90 tmpfs
 
 """`accept-loss` must not create a second group while an intact quorum of the shard is only stopped.
 

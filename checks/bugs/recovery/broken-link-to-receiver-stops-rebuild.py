@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=80
+# resources: cpus=1 memory_gb=2 seconds=80 tmpfs
 
 """A dead server must be rebuilt although the link between a shard's leader and the zone's only other server is broken.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2 seconds=65
+# resources: cpus=1 memory_gb=2.5 seconds=90 tmpfs
 
 """After `accept-loss`, a child must resume if its only copy is on a former member and its parent has missed the split.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=40
+# resources: cpus=1 memory_gb=1.5 seconds=65 tmpfs
 
 """A cluster of two servers from OLD_LAUNCHER opens whole, refuses a third server, and moves by backup and restore.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=2 seconds=50
+# resources: cpus=3 memory_gb=2 seconds=55
 
 """After a power loss, a shard must resume with its three voters, even if a learner is not back.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=55
+# resources: cpus=1 memory_gb=2 seconds=80 tmpfs
 
 """`accept-loss` must not accept a larger loss than it has listed.
 

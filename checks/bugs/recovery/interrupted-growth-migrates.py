@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=45
+# resources: cpus=1 memory_gb=1.5 seconds=60 tmpfs
 
 """Three servers whose groups OLD_LAUNCHER left with one voter keep their data, and `status` leads to a new cluster.
 

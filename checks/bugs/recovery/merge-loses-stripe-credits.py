@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1.5 seconds=40
+# resources: cpus=3 memory_gb=1.5 seconds=60
 
 """`accept-loss` of a counter's home shard must keep the credits that committed on a healthy shard alone.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=15
+# resources: cpus=1 memory_gb=1.5 seconds=20 tmpfs
 
 """A server that stopped before it learned of a finalization must start with a release that needs the new cluster version.
 

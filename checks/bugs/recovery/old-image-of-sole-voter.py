@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2 seconds=75
+# resources: cpus=1 memory_gb=2 seconds=75 tmpfs
 
 """An image from when the first server was a sole voter must neither serve nor harm the cluster that has grown since.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=70
+# resources: cpus=1 memory_gb=2 seconds=80 tmpfs
 
 """The keys that `status` reports in a parent that missed a split must not be deleted while they are the child's last copy.
 

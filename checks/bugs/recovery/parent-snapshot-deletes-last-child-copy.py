@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=60
+# resources: cpus=1 memory_gb=2 seconds=70 tmpfs
 
 """With two of its three disks lost, a shard must resume from the keys on its third voter's intact disk.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=50
+# resources: cpus=1 memory_gb=2 seconds=60 tmpfs
 
 """`accept-loss` must resume a shard whose surviving voter was powered off while another server was removed.
 

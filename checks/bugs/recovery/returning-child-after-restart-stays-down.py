@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=85
+# resources: cpus=1 memory_gb=1.5 seconds=90 tmpfs
 
 """Slots that serve after `accept-loss` and a rolling restart must stay available when a stopped server returns.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=60
+# resources: cpus=1 memory_gb=1.5 seconds=80 tmpfs
 
 """Commits that are acknowledged after `accept-loss` must survive the return of a server that was down with an intact disk.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=65
+# resources: cpus=1 memory_gb=2 seconds=80 tmpfs
 
 """No running server may exit when a server that was down during `accept-loss` returns with its intact disk.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2 seconds=95
+# resources: cpus=1 memory_gb=2.5 seconds=95 tmpfs
 
 """Voters of a lost log must not replace the log that `accept-loss` resumed.
 

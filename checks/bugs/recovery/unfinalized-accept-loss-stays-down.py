@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=2 seconds=70 tmpfs
 
 """Before `upgrade finalize`, `accept-loss` must resume a survivor that missed the replacement of both other voters.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=10
+# resources: cpus=1 memory_gb=2 seconds=20 tmpfs
 
 """A retryable error of TXN.BEGIN must end with the token, which RETRY needs.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=0.5 seconds=5
+# resources: cpus=1 memory_gb=1 seconds=5 tmpfs
 
 """A command in a MULTI block must see every earlier write of the block.
 

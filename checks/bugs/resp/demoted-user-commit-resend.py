@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=0.5 seconds=10
+# resources: cpus=1 memory_gb=1 seconds=10 tmpfs
 
 """A resent TXN.COMMIT must not get an error that means "not committed" if the first one committed.
 

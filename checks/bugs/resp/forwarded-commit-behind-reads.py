@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1.5 seconds=15
+# resources: cpus=3 memory_gb=1.5 seconds=10
 
 """A wait cycle through snapshot reads on a shared connection must end within 2 s, wherever the holder's token began.
 

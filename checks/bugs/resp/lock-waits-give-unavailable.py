@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=15
+# resources: cpus=1 memory_gb=2 seconds=20 tmpfs
 
 """A plain command that only waited for locks on a healthy cluster must not get UNAVAILABLE."""
 import time

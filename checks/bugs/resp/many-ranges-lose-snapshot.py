@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=15
+# resources: cpus=1 memory_gb=2 seconds=30 tmpfs
 
 """One transaction's scans share one snapshot, so they must not exhaust a shard's 16 retained snapshots.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=15
+# resources: cpus=1 memory_gb=2 seconds=20 tmpfs
 
 """A MULTI block within every documented limit runs."""
 from checks.harness.local_cluster import LocalCluster

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1.5 seconds=15
+# resources: cpus=3 memory_gb=1.5 seconds=5
 
 """A payment's lock wait delays a later command that needs only free locks for 10 s, instead of at most 600 ms.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1.5 seconds=25
+# resources: cpus=3 memory_gb=1.5 seconds=30
 
 """Plain ADD commands must not time out behind readers that each hold the counter for 300 ms.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=10
+# resources: cpus=1 memory_gb=2 seconds=15 tmpfs
 
 """Any error of a command with a token ends its transaction."""
 from checks.harness.local_cluster import LocalCluster

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=2.5 seconds=30
+# resources: cpus=3 memory_gb=2.5 seconds=35
 
 """A follower that missed a burst of writes catches up at the rate of the later, light writes, if its leader also serves reads.
 

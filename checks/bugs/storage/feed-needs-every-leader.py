@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=25
+# resources: cpus=1 memory_gb=1 seconds=45
 
 """A polling consumer gets every commit of a healthy cluster, also if it cannot connect to one of three servers for a while.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=4 seconds=30
+# resources: cpus=1 memory_gb=1 seconds=40
 
 """A server serves another cluster's data if that cluster's store, written by release 1.0.0, is copied over its own.
 

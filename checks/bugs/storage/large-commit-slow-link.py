@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=2 seconds=15
+# resources: cpus=3 memory_gb=2 seconds=20
 
 """One valid commit of 8 MiB deposes its shard's leaders repeatedly on lossless links of 100 Mbit/s.
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1.5 seconds=15
+# resources: cpus=3 memory_gb=1.5 seconds=10
 
 """An execute of 3 MiB gets its outcome on a healthy cluster if the client's link has 16 Mbit/s, as a write of 3 MiB does.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=0.5 seconds=20
+# resources: cpus=1 memory_gb=0.5 seconds=30
 
 """A last log segment whose blocks read as zeros is not noticed after a reboot, and a lone server serves without its commits.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=0.5 seconds=15
+# resources: cpus=1 memory_gb=0.5 seconds=25
 
 """Zeros over the last frames of the log are not detected after a reboot, and a lone server serves without their commits.
 

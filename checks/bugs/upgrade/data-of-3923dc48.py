@@ -1,4 +1,4 @@
-# resources: cpus=1.5 memory_gb=1.5 seconds=40
+# resources: cpus=1.5 memory_gb=2 seconds=70 tmpfs
 
 """The data directories and backups of 3923dc48 open whole. There is no control."""
 

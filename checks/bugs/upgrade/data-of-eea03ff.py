@@ -1,4 +1,4 @@
-# resources: cpus=1.5 memory_gb=1.5 seconds=40
+# resources: cpus=1.5 memory_gb=2 seconds=50 tmpfs
 
 """The data directories and backups of eea03ff open whole. There is no control."""
 

@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=2.5 seconds=140
+# resources: cpus=3 memory_gb=2.5 seconds=130
 
 """A cluster of 1.1.0 upgrades one server at a time, rolls back, upgrades again and finalizes, and loses no payment.
 
