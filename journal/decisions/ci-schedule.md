@@ -1,4 +1,4 @@
-# CI packs its scripts by declared CPUs, because starting JVMs is most of its work
+# CI packs its scripts by declared CPUs, memory and duration
 
 **Problem.** CI took 20 minutes on 32 CPUs. Maven, the examples and 273 scripts ran one after the other, and the scripts alphabetically, ten at a time,
 each on 3 CPUs. Four old commits were built first. Eleven copies of `common.py` had drifted apart.
@@ -15,7 +15,7 @@ each on 3 CPUs. Four old commits were built first. Eleven copies of `common.py` 
 All of the others held, three to a group of 3 CPUs. Of the first kind, six failed there: three on a latency limit and three in their set-up.
 
 **Wrong guess:** that the scripts mostly sleep. They use 0.8 CPUs on average. A server needs 3.2 CPU seconds to start and 0.1 CPUs when idle, and each
-`status` 1.3 CPU seconds. So no script can share less than about one CPU, and the CPU time bounds the run.
+`status` 1.3 CPU seconds. So no script can share less than about one CPU.
 
 | Maven | Cost |
 |---|---|
@@ -37,6 +37,29 @@ All of the others held, three to a group of 3 CPUs. Of the first kind, six faile
 | `mvn verify` as one stage | It would hold 12 CPUs while it compiles on one. So one quick build comes first, the tests run from its classes in three stages, and the linters compile a copy in idle time. |
 
 A supervisor adopts each script's orphans, so a server cannot outlive its script and hold the next one's ports.
+
+## The first full run took 1,111 s
+
+Other work used about 8 of the 32 CPUs meanwhile, and the host stole about 10%.
+
+| Phase | Ended at | CPUs that CI used |
+|---|---|---|
+| Build | 61 s | |
+| Stages, and about 100 scripts with their own group | 750 s | 12 to 19 |
+| About 170 scripts in shared groups, 30 at a time | 1,111 s | 15 to 19 |
+
+**Wrong guess:** that CPU time bounds the shared phase. Its scripts took 65 s on average, against 47 s when six ran at once, with about the same CPU time.
+Those that start many servers or write much took two or three times as long. A server writes 42 MB at its start, so the one disk is the probable limit.
+
+| Change | Estimated gain |
+|---|---|
+| Scripts whose trigger does not involve the disk's speed keep their files in `/dev/shm` | 100 s |
+| 22 scripts without a latency limit share a group; they had been unmeasured | 75 s |
+| The two CPUs beyond ten groups run small scripts from the start | 45 s |
+| The process tests' three JVMs get 9 CPUs instead of 12; they used 3.7 | 35 s |
+| Not done: two scripts with latency limits in one group | 150 s. They use 1.2 CPUs each, and 70 of 77 held three to a group. But one flake costs more than that. |
+
+The first split of `mvn verify` into stages lost the client's test on Netty 4.1 and Javadoc's lint, which have their own Maven executions. A review found both.
 
 ## One harness
 
@@ -64,6 +87,8 @@ It is one request to the placement leader and one directive, at any cluster size
 
 The first breakpoint in `joint_membership_never_repaired` hit the joint membership, and the script still missed it. The placement leader had survived, and
 its directive completed the move. The old script had depended, without saying so, on the placement leader being among the killed servers.
+The second attempt resumed the server from the placement group's own removal. Once that pause took 2 s, and cost the server its leadership.
+The breakpoint is now in `ShardLeader`'s constructor, which only a data shard reaches.
 
 Not done: no script was run 20 times on a shared group, or shown to still find its bug there on the commit before its fix.
 
