@@ -88,7 +88,9 @@ It is one request to the placement leader and one directive, at any cluster size
 The first breakpoint in `joint_membership_never_repaired` hit the joint membership, and the script still missed it. The placement leader had survived, and
 its directive completed the move. The old script had depended, without saying so, on the placement leader being among the killed servers.
 The second attempt resumed the server from the placement group's own removal. Once that pause took 2 s, and cost the server its leadership.
-The breakpoint is now in `ShardLeader`'s constructor, which only a data shard reaches.
+The breakpoint is now in `ShardLeader`'s constructor, which only a data shard reaches. The third attempt still missed, because a new placement leader
+without reports sometimes reverses the move of its own group (`from servers [3, 1, 2] to [3, 2, 1]`), and so loses its leadership again. That was not traced further.
+The script now moves the placement group in a first drain, and then chooses its leader. That hit the state in 5 of 6 runs, so its loop of up to 8 clusters stays.
 
 Not done: no script was run 20 times on a shared group, or shown to still find its bug there on the commit before its fix.
 
