@@ -1,6 +1,6 @@
 # resources: cpus=1 memory_gb=3 seconds=70
 
-"""Two halves of a cluster, which accept losses of different shards while the other is stopped, must serve together again.
+"""Two halves of a cluster that each accept the loss of other shards while the other is stopped must serve together.
 
 --control leaves the first half running during the second loss.
 """
