@@ -43,7 +43,13 @@ With `MUTATION=1`, which gives each copy a new expiry, the check reports 89 doub
 | 9 | Standalone, restarts with wrong clocks, restore | 1,371 | 8,652 | 2,708 | 9 | 78 | Held |
 | 10 | 3 servers | 512 | 2,784 | 1,338 | 3 | 31 | Held |
 | 11 | 5 servers | 3,119 | 17,111 | 7,624 | 24 | 296 | Held |
+| 12 | As run 6, with a restore | 4,730 | 22,184 | 17,494 | 34 | 195 | Held |
+| 13 | 3 servers, every fault, restore | 5,492 | 35,086 | 15,361 | 35 | 477 | Held |
+| 14 | The same, after the fix of finding 2 | 4,432 | 28,181 | 12,851 | 29 | 420 | Held |
+| 15 | Likewise after it: a variant in which Java and RESP copies share a TTL of 5 to 6 s, without stalls of RESP | 3,601 | 10,307 | 8,861 | 26 | 8 | Held |
+| 16 | 3 servers, on a later commit | 1,342 | 7,321 | 3,340 | 8 | 118 | Held |
 
+A first attempt at run 15 had only idle CPU time, and timed out in its set-up.
 The faults are SIGKILL and SIGTERM, pauses of a server or the Java client for up to 7 s, one-way cuts, leader transfers, splits, restarts of all servers, and
 wall clocks that are wrong by up to an hour, at a start or while running.
 
@@ -61,13 +67,15 @@ process now compares its own clock with half of the TTL, and the last copy may s
 | A restore under each TLS role, from a source whose time had jumped by 2 h | Only `admin` raises the time; records and declines survive |
 | The Kafka example over TLS: 36 keys with binary, empty and 1 MiB values, TTLs and records | Held |
 | 15 command lines with URLs or similar paths | Every `scheme:/` is refused. `s3:bucket` and `jar:file:/x` are local paths. |
-| The Java and `redis-cli` examples of 1.1.0, the former with both clients | Their output is right |
+| `restore --time` with `--prefix`, twice into one cluster, and 12 repeats of each of 200 payments | Held |
+| All servers pause for an hour (libfaketime, monotonic clock too) while repeats with `EX 60` wait for locks | Held: 72 repeats got `OUTCOME_UNKNOWN` |
+| The Java, Python, Node and `redis-cli` examples of 1.1.0, the first with both clients | Their output is right |
 | 54 scans of 30 MB during overwrites, 13 splits and 3 kills | Held, but so did 1.1.0: this does not confirm [that fix](../bugs/split-overwrites-snapshot-values.md) |
 
 ## Findings
 
 Both double payments came from reading the code for an assumption, and then from a directed script. The random runs could not find them, because all copies
-of a payment there have the same kind of record.
+of a payment in the committed script have the same kind of record.
 
 | | Finding | State |
 |---|---|---|
@@ -79,6 +87,7 @@ of a payment there have the same kind of record.
 
 ## Not tested
 
-- Delays of an hour or more, and so the end of an `EX` record; suspended machines, whose monotonic clock stands still.
+- A network delay of an hour or more; suspended machines, whose monotonic clock stands still.
 - Delays between servers, other than pauses and cuts; real power loss; `accept-loss`; `drain` and `remove`.
-- `restore --time`, `--prefix` and `--resume`; the Python, Node and Jedis examples of 1.1.0; clients before 1.1.0.
+- Whether an error of `TXN.DECLINE` proves that nothing was stored.
+- `restore --resume`; the Jedis example of 1.1.0; clients before 1.1.0.
