@@ -68,7 +68,7 @@ process now compares its own clock with half of the TTL, and the last copy may s
 | The Kafka example over TLS: 36 keys with binary, empty and 1 MiB values, TTLs and records | Held |
 | 15 command lines with URLs or similar paths | Every `scheme:/` is refused. `s3:bucket` and `jar:file:/x` are local paths. |
 | `restore --time` with `--prefix`, twice into one cluster, and 12 repeats of each of 200 payments | Held |
-| All servers pause for an hour (libfaketime, monotonic clock too) while repeats with `EX 60` wait for locks | Held: 72 repeats got `OUTCOME_UNKNOWN` |
+| All servers pause for an hour (libfaketime, monotonic clock too) while repeats with `EX 60` wait for locks | Held: 48 repeats got `OUTCOME_UNKNOWN`. After the fix of finding 2, 24 got the stored outcome. |
 | The Java, Python, Node and `redis-cli` examples of 1.1.0, the first with both clients | Their output is right |
 | 54 scans of 30 MB during overwrites, 13 splits and 3 kills | Held, but so did 1.1.0: this does not confirm [that fix](../bugs/split-overwrites-snapshot-values.md) |
 
