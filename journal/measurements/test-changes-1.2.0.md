@@ -33,7 +33,7 @@ One restored script first failed its set-up, because the reviewer's own Maven ru
 
 | Check | What it no longer requires | Reason | Verdict |
 |---|---|---|---|
-| About 170 scripts | Three CPUs of their own | CI's duration | Their limits and workloads are unchanged, and a search of their constants found no latency limit below 25 s. That each still finds its bug on shared CPUs is **not shown**. |
+| About 180 scripts | Three CPUs of their own | CI's duration | Their limits and workloads are unchanged, and a search of their constants found no latency limit below 25 s. That each still finds its bug on shared CPUs is **not shown**. |
 | `ExecutionTest.blockedRepeatWithoutAWindow...` | The outcome within 3 s without a lock timeout; now 11 s | The window of 1.0.0's clients is removed. | Accepted. The limit kept the repeat within the record's 6 s, and the record now lives an hour. |
 | `checks/bugs/history/checker/checker.py` | A justification for a decline that repeats a stored one | That attempt has no operations. | Accepted, with a gap: a decline whose first reply was lost is not justified. `ledger_rules.py` does justify it. |
 | `checks/ledger_rules.py`, `checks/settlements` | A repeated decline's cause during the repeat; it counts from the first copy | Declines are stored. | Accepted. No copy may have applied, which is new. |
@@ -45,6 +45,9 @@ One restored script first failed its set-up, because the reviewer's own Maven ru
 | Seeds in `failed-seeds.csv`, `RepeatLoad` and the negative Raft range | The run that once failed | Triggers are ordered by tag, and messages and draws have changed. | Unavoidable, and not done after a failure. These seeds are now ordinary ones. |
 
 `checker.py` runs in CI only on its planted anomalies. `d019e2ef` did not run it at all.
+
+The reviewer's one run of `history-replay`, on 2 of its 6 declared CPUs, failed: a restarting server answered a `TXN.EXEC` with a timeout of 13 ms after 1,379 ms.
+That is the open bug of `resp/exec-timeout-at-starting-server`, so the stage can fail until it is fixed. The rule was not relaxed, and the run was not repeated.
 
 ## Weakened before `d019e2ef`
 
@@ -65,6 +68,8 @@ One restored script first failed its set-up, because the reviewer's own Maven ru
 | The harness | Eleven copies became one. | Each script keeps its servers' heap and compiler, and its reply timeout. The other differences are in [the entry](../decisions/ci-schedule.md), and change no checked limit. |
 | Nine set-ups, `operator/joint_membership_never_repaired` | They choose leaders or a pause point, instead of retrying or failing. | As strict. The last requires the joint membership. |
 | `OpenScanBugsTest` | It expected a failure from one seed. | `RetentionLimitTest` scripts the same error, and has a control. |
+| `RaftSimulation` | After a duplicate process, the next disk fault waits until every member is in the leader's term: [the entry](../bugs/second-disk-fault-beside-duplicate.md). | The test was wrong. The reviewer's trace of the failed seed shows two lost disks within 23 ms. No check changed; the effect on the number of faults was not measured. |
+| `recovery/accept-loss-during-upgrade`, `ClusterReportTest` | An old server must exit, and a message names its remedy. | Stricter |
 | `ForeignClusterTest` | Both fake servers refuse, because a closed one replaced the polled reason after 50 ms. | The test was wrong. It now asserts more. |
 | `QuorumLossTest` (three more cases), `MissedForkTest`, `StaleMembershipTest`, the fixtures of losses, and the scripts with `accept-loss` | A planner and epochs replace the request to each replica. | As strict. `ClusterEpochTest` has the cases on whole servers. |
 | `SurvivingChildTest`, `StaleSurvivorTest` | A parent retains the child's keys, a shard resumes with three voters, and a grown loss has another id. | They follow the design. The refusals of a commit on one copy and of an outdated id are still tested. |
