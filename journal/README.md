@@ -339,6 +339,7 @@ Runs, checks and reviews.
 - [planted-bugs](measurements/planted-bugs.md): Can the checks fail?
 - [promise-check](measurements/promise-check.md): Independent check of the promises
 - [test-changes](measurements/test-changes.md): Changed and deleted tests
+- [test-changes-1.2.0](measurements/test-changes-1.2.0.md): A review of the test changes of 1.2.0 restored dropped checks, and names those that stay weaker
 - [throughput](measurements/throughput.md): Throughput on one machine
 - [upgrade-check](measurements/upgrade-check.md): Upgrades after a crash, the archive, and the shortened manual
 - [wait-depth](measurements/wait-depth.md): The capacity of group transfers

@@ -23,6 +23,7 @@ against the commit before its fix.
 | `ImplicitWindowTest` | Deleted with the windows of 1.0.0's clients. Servers still execute such requests, and keep their records for an hour. | `UndatedExecutionTest`, with the same delays. Its ages come from a lock timeout. The case of the removed refusal is gone, and one that expected `OUTCOME_UNKNOWN` requires the stored outcome. |
 | `GrowingGroupTest`: a lost disk beside a learner in its first recovery | Deleted with growth. An earlier release can leave that state. | In `InterruptedGrowthTest`, without the final promotion |
 | `QuorumLossTest`: lost voters return after the survivor was drained | Deleted, because bare Raft has no epochs. Only a script remained. | In `ClusterEpochTest` |
+| 27 scripts with `tmpfs` | Their files were in memory, for CI's duration. But they interrupt a restore, a sync, a snapshot or a pipeline of commits, or hide `/dev/shm`. | On the disk again |
 
 **A wrong guess.** The last port first kept the old assertion, that no lost voter gets the new term, and failed. A quarantined replica takes that term
 after it has dropped its log and membership, which is the new design. The test requires at every step that no lost *log* has the new term.
@@ -33,7 +34,7 @@ One restored script first failed its set-up, because the reviewer's own Maven ru
 
 | Check | What it no longer requires | Reason | Verdict |
 |---|---|---|---|
-| About 180 scripts | Three CPUs of their own | CI's duration | Their limits and workloads are unchanged, and a search of their constants found no latency limit below 25 s. That each still finds its bug on shared CPUs is **not shown**. |
+| About 195 scripts | Three CPUs of their own, and for 118 of them a disk | CI's duration | Their limits and workloads are unchanged, and a search of their constants found no latency limit below 25 s. That each still finds its bug on shared CPUs, or in memory, is **not shown**. Those in memory were judged by their descriptions and a search for races. |
 | `ExecutionTest.blockedRepeatWithoutAWindow...` | The outcome within 3 s without a lock timeout; now 11 s | The window of 1.0.0's clients is removed. | Accepted. The limit kept the repeat within the record's 6 s, and the record now lives an hour. |
 | `checks/bugs/history/checker/checker.py` | A justification for a decline that repeats a stored one | That attempt has no operations. | Accepted, with a gap: a decline whose first reply was lost is not justified. `ledger_rules.py` does justify it. |
 | `checks/ledger_rules.py`, `checks/settlements` | A repeated decline's cause during the repeat; it counts from the first copy | Declines are stored. | Accepted. No copy may have applied, which is new. |
@@ -66,10 +67,11 @@ That is the open bug of `resp/exec-timeout-at-starting-server`, so the stage can
 |---|---|---|
 | CI's runner | Stages and scripts share one scheduler. | Stricter. Probes that exit with 1, 2 or 77, are killed, print a traceback or cannot start all failed it, and so did a pattern without Java tests. A missing release or a skipped Java test fails too. |
 | The harness | Eleven copies became one. | Each script keeps its servers' heap and compiler, and its reply timeout. The other differences are in [the entry](../decisions/ci-schedule.md), and change no checked limit. |
-| Nine set-ups, `operator/joint_membership_never_repaired` | They choose leaders or a pause point, instead of retrying or failing. | As strict. The last requires the joint membership. |
+| Nine set-ups, `operator/joint_membership_never_repaired` | They choose leaders or a pause point. | As strict. The last requires the joint membership, and tries up to 8 clusters for it, as before. |
 | `OpenScanBugsTest` | It expected a failure from one seed. | `RetentionLimitTest` scripts the same error, and has a control. |
-| `RaftSimulation` | After a duplicate process, the next disk fault waits until every member is in the leader's term: [the entry](../bugs/second-disk-fault-beside-duplicate.md). | The test was wrong. The reviewer's trace of the failed seed shows two lost disks within 23 ms. No check changed; the effect on the number of faults was not measured. |
+| `RaftSimulation` | After a duplicate process, the next disk fault waits until every member is in the leader's term: [the entry](../bugs/second-disk-fault-beside-duplicate.md). | The test was wrong. The reviewer's trace of the failed seed shows two lost disks within 23 ms. No check changed, and its author counted as many faults as before. |
 | `recovery/accept-loss-during-upgrade`, `ClusterReportTest` | An old server must exit, and a message names its remedy. | Stricter |
+| `outcomes/one-outcome-per-key` (new) | After two failed runs, it skips a Java call that would start after half of its TTL. | The test was wrong: docs/guarantees.md excludes such a call. The skip comes before the call, and the seeds and faults are unchanged. |
 | `ForeignClusterTest` | Both fake servers refuse, because a closed one replaced the polled reason after 50 ms. | The test was wrong. It now asserts more. |
 | `QuorumLossTest` (three more cases), `MissedForkTest`, `StaleMembershipTest`, the fixtures of losses, and the scripts with `accept-loss` | A planner and epochs replace the request to each replica. | As strict. `ClusterEpochTest` has the cases on whole servers. |
 | `SurvivingChildTest`, `StaleSurvivorTest` | A parent retains the child's keys, a shard resumes with three voters, and a grown loss has another id. | They follow the design. The refusals of a commit on one copy and of an outdated id are still tested. |

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2 seconds=45 tmpfs
+# resources: cpus=1 memory_gb=2 seconds=45
 
 """Backup refuses a half-restored cluster. The control starts the backup after the interrupted restore, and not before it."""
 import time

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2.5 seconds=45 tmpfs
+# resources: cpus=1 memory_gb=2.5 seconds=45
 
 """Restore succeeds only if the cluster equals the backup.
 

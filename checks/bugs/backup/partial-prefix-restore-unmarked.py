@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=40 tmpfs
+# resources: cpus=1 memory_gb=1.5 seconds=40
 
 """After `restore --allow-partial`, the target holds the incomplete restore too, so `backup` must refuse it.
 

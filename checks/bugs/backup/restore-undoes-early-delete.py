@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=15 tmpfs
+# resources: cpus=1 memory_gb=1 seconds=15
 
 """An application's writes to the restored keys are kept, and fail the restore, also before the restore has loaded those keys.
 

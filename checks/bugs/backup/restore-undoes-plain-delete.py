@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=15 tmpfs
+# resources: cpus=1 memory_gb=1 seconds=15
 
 """An application's DEL of a key that the restore has not loaded is kept, and fails the restore.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=40 tmpfs
+# resources: cpus=1 memory_gb=1.5 seconds=40
 
 """`restore --resume` keeps an application's delete, also if the interrupted run had loaded every key.
 

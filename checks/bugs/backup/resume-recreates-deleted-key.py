@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=25 tmpfs
+# resources: cpus=1 memory_gb=1.5 seconds=25
 
 """An application's writes during a restore must be kept, and must fail the restore.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=25 tmpfs
+# resources: cpus=1 memory_gb=1.5 seconds=25
 
 """`backup --continuous` resumes with the same command, also while a `restore --prefix` is unfinished.
 

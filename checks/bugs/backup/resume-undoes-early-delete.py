@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=20 tmpfs
+# resources: cpus=1 memory_gb=1 seconds=20
 
 """`restore --resume` fails if an application has set and deleted a key that the interrupted run had not loaded.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2 seconds=45 tmpfs
+# resources: cpus=1 memory_gb=2 seconds=45
 
 """An interrupted restore that continues must not make the run that has resumed it fail.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2.5 seconds=70 tmpfs
+# resources: cpus=1 memory_gb=2.5 seconds=70
 
 """Once `restore --resume` has succeeded, the interrupted run must not change the cluster.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=3 seconds=50 tmpfs
+# resources: cpus=1 memory_gb=3 seconds=50
 
 """A feed consumer that stops reading must not make the server refuse other clients' transactions."""
 import urllib.request

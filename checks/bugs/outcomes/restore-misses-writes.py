@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=50 tmpfs
+# resources: cpus=1 memory_gb=1.5 seconds=50
 
 """Restore succeeds only if the cluster equals the backup.
 

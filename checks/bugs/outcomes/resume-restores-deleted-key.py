@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1.5 seconds=45 tmpfs
+# resources: cpus=1 memory_gb=1.5 seconds=45
 
 """An application's write during a restore is kept, and fails the restore.
 

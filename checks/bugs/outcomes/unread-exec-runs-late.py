@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=1 seconds=10 tmpfs
+# resources: cpus=1 memory_gb=1 seconds=10
 
 """A TXN.EXEC that back pressure keeps in a server's socket does not apply after its resend's record has expired.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=3 seconds=95 tmpfs
+# resources: cpus=1 memory_gb=3 seconds=95
 
 """Voters of a lost log must not replace the log that `accept-loss` resumed, also while a member replaces its disk.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2 seconds=25 tmpfs
+# resources: cpus=1 memory_gb=2 seconds=25
 
 """A TXN.EXEC that waited in a paused server's socket applies twice if that server pauses again for 0.6 s.
 

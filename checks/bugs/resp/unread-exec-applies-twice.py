@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=2 seconds=20 tmpfs
+# resources: cpus=1 memory_gb=2 seconds=20
 
 """A payment that a cut-off server leaves unread in its socket applies twice, although both copies arrive within 1 s.
 

@@ -1,4 +1,4 @@
-# resources: cpus=1.5 memory_gb=2 seconds=70 tmpfs
+# resources: cpus=1.5 memory_gb=2 seconds=70
 
 """The data directories and backups of d019e2ef open whole. There is no control."""
 

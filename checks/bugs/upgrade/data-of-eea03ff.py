@@ -1,4 +1,4 @@
-# resources: cpus=1.5 memory_gb=2 seconds=50 tmpfs
+# resources: cpus=1.5 memory_gb=2 seconds=50
 
 """The data directories and backups of eea03ff open whole. There is no control."""
 

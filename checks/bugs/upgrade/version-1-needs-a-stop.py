@@ -1,4 +1,4 @@
-# resources: cpus=1.5 memory_gb=2 seconds=50 tmpfs
+# resources: cpus=1.5 memory_gb=2 seconds=50
 
 """A server neither migrates nor joins while a member runs cluster version 1, and migrates once all have stopped.
 
