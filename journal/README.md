@@ -15,7 +15,7 @@ One design decision each, with every option's figures.
 - [blocking-reads](decisions/blocking-reads.md): Reads of the store off the event loops
 - [call-queue](decisions/call-queue.md): The Java client's call queue
 - [change-feed](decisions/change-feed.md): Change feed
-- [ci-schedule](decisions/ci-schedule.md): CI packs its scripts by declared CPUs, because starting JVMs is most of its work
+- [ci-schedule](decisions/ci-schedule.md): CI packs its scripts by declared CPUs, memory and duration
 - [ci-time](decisions/ci-time.md): The duration of CI
 - [client-retry-loop](decisions/client-retry-loop.md): One retry loop in the client
 - [client-unsent-bytes](decisions/client-unsent-bytes.md): The Java client's unsent bytes
@@ -72,6 +72,7 @@ One design decision each, with every option's figures.
 - [packets](decisions/packets.md): Fewer packets
 - [placement-planner](decisions/placement-planner.md): One placement planner
 - [placement](decisions/placement.md): Placement
+- [production-workload](decisions/production-workload.md): The change feed keeps the audit exact when records expire
 - [raft](decisions/raft.md): Our own Raft core
 - [read-order](decisions/read-order.md): Every reported read orders later writes
 - [record-deadline](decisions/record-deadline.md): Requests that outlived their idempotency record
@@ -132,6 +133,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [changing-holder-count](bugs/changing-holder-count.md): One lock was two vertices
 - [child-in-no-map](bugs/child-in-no-map.md): A lost child that no map has leaves its slots without a shard
 - [claim-numbers](bugs/claim-numbers.md): Incarnation numbers that rose without a witness
+- [cluster-epoch-review](bugs/cluster-epoch-review.md): A review and an independent test found six gaps in the first cluster epochs
 - [commands-at-a-starting-server](bugs/commands-at-a-starting-server.md): Plain commands took 3 s at a starting server
 - [commit-outlasts-limit](bugs/commit-outlasts-limit.md): A commit outlasted `--max-transaction-ms`
 - [conditions-on-records](bugs/conditions-on-records.md): `IFEQ` on an idempotency record
@@ -237,6 +239,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [rebuild-delay-restarts](bugs/rebuild-delay-restarts.md): Each new placement leader restarted the rebuild delay
 - [refused-auth-changes-user](bugs/refused-auth-changes-user.md): A refused `AUTH` changed the user
 - [removed-server-loss](bugs/removed-server-loss.md): `accept-loss` waited for a server that was being removed, or had been
+- [removed-voter-fences-successor](bugs/removed-voter-fences-successor.md): A removed voter's stale record makes a healthy server exit once
 - [repeated-fork-epochs](bugs/repeated-fork-epochs.md): Two forks of one child had the same loss epochs
 - [repeated-key-blocks-loop](bugs/repeated-key-blocks-loop.md): One snapshot read blocked the loops of all three replicas
 - [repeated-pauses](bugs/repeated-pauses.md): Repeated pauses gave commands a wrong age
@@ -260,6 +263,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [scan-stripes-exhaust-heap](bugs/scan-stripes-exhaust-heap.md): Small scans read every stripe, and exhausted the heap
 - [scans-exhaust-memory](bugs/scans-exhaust-memory.md): Scans took memory without a bound
 - [scans-lose-snapshots](bugs/scans-lose-snapshots.md): Scans lost their snapshots within the documented limits
+- [second-disk-fault-beside-duplicate](bugs/second-disk-fault-beside-duplicate.md): The replication simulator lost a second disk while a duplicate process was unsettled
 - [second-voter-unaware](bugs/second-voter-unaware.md): One lost disk stops a group that has just got its second voter
 - [seed-majority](bugs/seed-majority.md): The majority of the listed servers
 - [settlement-backlog](bugs/settlement-backlog.md): A backlog of settlements outlasted its spike
@@ -274,6 +278,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [snapshot-outrun-by-log](bugs/snapshot-outrun-by-log.md): A snapshot repeated without end if the log wrapped during each attempt
 - [snapshot-read-stalls-holder](bugs/snapshot-read-stalls-holder.md): A wait cycle through a snapshot read
 - [split-overwrites-snapshot-values](bugs/split-overwrites-snapshot-values.md): A split gave a retained snapshot values from after its timestamp
+- [split-reserves-two-shard-ids](bugs/split-reserves-two-shard-ids.md): A repeated split request reserved a second shard id
 - [stale-map-in-commands](bugs/stale-map-in-commands.md): Commands that trusted one stale map
 - [stalled-joint-move](bugs/stalled-joint-move.md): A zone's loss during a joint membership stopped a repair or a group
 - [stalled-rebuilds](bugs/stalled-rebuilds.md): One broken link or one full disk stopped rebuilds and drains
@@ -331,6 +336,10 @@ Runs, checks and reviews.
 - [fleet-runs-zone-loss.py](measurements/fleet-runs-zone-loss.py)
 - [fleet-runs](measurements/fleet-runs.md): Runs on 12, 48 and 400 machines
 - [fleet-simulation](measurements/fleet-simulation.md): 400 and 1,000 servers in the simulator
+- [generator-capacity](measurements/generator-capacity.md): The load generator offers 500,000 payments a second from 11 cores
+- [independent-check-of-payments](measurements/independent-check-of-payments.md): An independent check found two double payments, both between copies with different kinds of record lifetime
+- [independent-check-of-recovery](measurements/independent-check-of-recovery.md): An independent check found that `accept-loss` could delete an intact copy during a slow flush
+- [independent-check-of-upgrades](measurements/independent-check-of-upgrades.md): An independent check of upgrades, small clusters and restarts found no lost commit or wrong answer
 - [manual-figures](measurements/manual-figures.md): Figures that the manual had at `3c7f0d9`
 - [memory-audit](measurements/memory-audit.md): Audit of collections and queues
 - [nine-machine-fault-runs](measurements/nine-machine-fault-runs.md): Two fault schedules on nine machines gave four violations, all of `LOCK_TIMEOUT`
@@ -338,8 +347,9 @@ Runs, checks and reviews.
 - [payment-cost](measurements/payment-cost.md): The CPU cost of a payment
 - [planted-bugs](measurements/planted-bugs.md): Can the checks fail?
 - [promise-check](measurements/promise-check.md): Independent check of the promises
-- [test-changes](measurements/test-changes.md): Changed and deleted tests
+- [sustained-baseline](measurements/sustained-baseline.md): Release 1.1.0 sustains 82,000 payments a second, and at most 36,000 as deployed
 - [test-changes-1.2.0](measurements/test-changes-1.2.0.md): A review of the test changes of 1.2.0 restored dropped checks, and names those that stay weaker
+- [test-changes](measurements/test-changes.md): Changed and deleted tests
 - [throughput](measurements/throughput.md): Throughput on one machine
 - [upgrade-check](measurements/upgrade-check.md): Upgrades after a crash, the archive, and the shortened manual
 - [wait-depth](measurements/wait-depth.md): The capacity of group transfers
