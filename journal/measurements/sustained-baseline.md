@@ -53,6 +53,21 @@ gain should be compared with. The host withheld CPU time in the last two runs.
   rate, at which loops send smaller batches.
 - The burst figure overstated the sustained rate by 38%, although on another machine of this kind.
 
+## The fixes after 1.1.0 have no measurable cost at these rates
+
+The servers of `d019e2ef` and `c945347d` ran alternately under the generator of `c945347d`, so the client's own changes are not
+compared. Each run measured 10 s and then 18 s, after 20 s of warm-up, which is before any record expires. Every step met the
+SLO without a failure, and every audit passed. The vCPUs waited 0.3 to 0.6 s in each pair of workloads.
+
+| Workload | Servers | Server CPU per payment, µs | p99 of the 18 s, ms |
+|---|---|---|---|
+| `payments` at 82,000/s | `d019e2ef` | 129, 126, 127 | 19, 15, 21 |
+| | `c945347d` | 124, 124, 124 | 15, 14, 14 |
+| `payments-production` at 36,000/s | `d019e2ef` | 265, 265, 273 | 12, 14, 19 |
+| | `c945347d` | 271, 270, 266 | 14, 16, 14 |
+
+Loops spend spare time on smaller batches, so a fixed rate can hide a small cost. Neither the peak nor five minutes ran on `c945347d`.
+
 ## Burst figures that the manual had
 
 These are searches with `bin/bench-suite payments -- --trial-seconds 2 --seconds 15`. Releases 1.0.0 and 1.1.0 ran alternately,
