@@ -1,4 +1,4 @@
-# Release 1.1.0 sustains 82,000 payments a second, and at most 36,000 as deployed
+# Release 1.1.0 sustains 82,000 payments a second, and as deployed misses even 30,000 in most runs
 
 The published 113,461 payments a second lasted 15 s. These runs require each of five consecutive minutes to meet the SLO, and
 are the baseline for the next commit path.
@@ -37,18 +37,31 @@ bin/bench-suite sustained-production -- --rate 36000 --server-launcher OLD/bin/p
 | 30,000 | **Missed** after 41 s | **125** | **437** | 0 | 305 | 691 | **55.6** | 1664763434 |
 | 25,000 | Sustained | 23, 35, 21, 18, 44 | 155, 50, 35, 26, 63 | 0 | 381 | 380 | **197.2** | 1936174884 |
 
-**No rate passed three times before the time ran out.** 36,000/s is the highest that passed, and the figure that a later
-gain should be compared with. The host withheld CPU time in the last two runs.
+The host withheld CPU time in the last two runs, which was first taken for the cause of the miss at 30,000/s. That guess was
+wrong. So was the next, that a warm-up of 90 s would exclude the stall and give a higher rate. These runs followed on two other
+VMs, under the generator of `c945347d`:
+
+| Offered/s | Warm-up, s | Result | p99 of each minute, ms | p99.9, ms | Failed | CPU, µs | Wait, s | Seed |
+|---|---|---|---|---|---|---|---|---|
+| 42,000 | 90 | **Missed** after 1 s | **57** | 78 | 414 group transfers | 277 | 0.5 | 726888461 |
+| 36,000 | 90 | **Missed** after 1 s | 16 | **702** | 237 group transfers | 299 | 0.9 | 953458668 |
+| 36,000 | 90 | **Missed** after 1 s | 19 | **737** | 236 group transfers | 302 | 2.0 | 124300079 |
+| 30,000 | 30 | **Missed** after 44 s | **74** | 247 | 0 | 329 | 0.7 | 1806149305 |
+| 30,000 | 30 | Sustained | 18, 16, 15, 15, 15 | 79, 24, 23, 22, 21 | 0 | 339 | 1.2 | 1365296719 |
+| 30,000 | 30 | **Missed** after 42 s | **102** | **308** | 0 | 308 | 0.3 | 643264898 |
+
+**No rate passed three times.** 36,000/s passed 1 of 4 runs, 30,000/s 2 of 5, and 25,000/s its only one. A later gain should be
+compared with 36,000/s, the highest that passed: every run that survived its first minute passed the other four.
 
 ## Findings
 
-- **Every production miss came 71 to 77 s after the first payment, whatever the rate.** Each passing run also has its worst
+- **With the default warm-up, every production miss came 71 to 77 s after the first payment, whatever the rate.** Each passing run also has its worst
   p99.9 in that minute, at 1.7 to 4.6 times that of any other. The first records expire at 60 s, so the likely cause is the
   start of the expiry sweeps, in code that is not yet compiled. That was not isolated, and the feed's first trimming is another
-  candidate. The default warm-up of 30 s includes this event in the measurement; `--warmup-seconds 90` excludes it, and may give
-  a higher rate.
-- **Group transfers fail first.** In three of the five misses they were the only type that failed. Their p99 was 0.7 to 4.4 s
-  against 42 to 63 ms for checkouts, so one short stall leaves a queue on the 200 wallets that outlasts it.
+  candidate. A warm-up of 90 s does not help: 60% or more of the group transfers were then still failing, although
+  at 36,000/s checkouts had a p99 of 15 to 17 ms.
+- **Group transfers fail first.** In six of the ten misses they were the only type that failed. Their p99 was 0.7 to 4.4 s
+  against 15 to 63 ms for checkouts, so one short stall leaves a queue on the 200 wallets that outlasts it.
 - A production payment takes 2.3 times the server CPU of a plain one, each at its own highest rate. Part of that is the lower
   rate, at which loops send smaller batches.
 - The burst figure overstated the sustained rate by 38%, although on another machine of this kind.
