@@ -347,7 +347,8 @@ Runs, checks and reviews.
 - [payment-cost](measurements/payment-cost.md): The CPU cost of a payment
 - [planted-bugs](measurements/planted-bugs.md): Can the checks fail?
 - [promise-check](measurements/promise-check.md): Independent check of the promises
-- [sustained-baseline](measurements/sustained-baseline.md): Release 1.1.0 sustains 82,000 payments a second, and at most 36,000 as deployed
+- [seeds-1.2.0](measurements/seeds-1.2.0.md): 22,798 of 22,800 new seeds passed after the fixes of lost commits and wrong answers
+- [sustained-baseline](measurements/sustained-baseline.md): Release 1.1.0 sustains 82,000 payments a second, and as deployed misses even 30,000 in most runs
 - [test-changes-1.2.0](measurements/test-changes-1.2.0.md): A review of the test changes of 1.2.0 restored dropped checks, and names those that stay weaker
 - [test-changes](measurements/test-changes.md): Changed and deleted tests
 - [throughput](measurements/throughput.md): Throughput on one machine

@@ -98,3 +98,11 @@ Not done: no script was run 20 times on a shared group, or shown to still find i
 
 CI runs `replay_check.py`, and the planted anomalies of both checkers. `check.py` costs another 300 CPU s, and its `COVERAGE` rule needs a merge of
 stripes and a successful `kill`, which a short run may lack. Its rules were not moved into `checks/`.
+
+That stage failed in 2 of 7 runs on a contended machine, each time because a starting server answered a `TXN.EXEC` late, which is an
+[open bug](../bugs/commands-at-a-starting-server.md). An exemption for that violation was written and rejected: the rule is right. Listening for RESP only after
+the replicas have opened would avoid the longest turn, but changes what a starting server answers, and was not built.
+
+## Result
+
+At `eb6821d2`, `.ci/run` passed from a clean clone in 841 s on 32 otherwise idle CPUs, against 1,185 s for 1.1.0 with fewer scripts. The goal is 720 s.
