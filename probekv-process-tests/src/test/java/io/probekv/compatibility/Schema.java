@@ -1,5 +1,7 @@
 package io.probekv.compatibility;
 
+import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Since;
@@ -59,6 +61,10 @@ final class Schema {
 
   /** Adds {@code type} unless it is built in, and returns its name. */
   private String addType(Class<?> type) {
+    if (type == WriteList.class) {
+      // WriteListTest checks that the two have the same bytes.
+      return "List<" + addType(Write.class) + ">";
+    }
     if (!type.isRecord() && !type.isEnum() && !(type.isInterface() && type.isSealed())) {
       return type.getSimpleName();
     }

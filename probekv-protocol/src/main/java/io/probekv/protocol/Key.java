@@ -1,11 +1,7 @@
 package io.probekv.protocol;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,14 +11,9 @@ import org.jspecify.annotations.Nullable;
  * client's key. Stripe {@code i} is offset by the 16 bits of {@code i} in reverse order, so the
  * first {@code n} stripes are evenly spread for every {@code n}.
  */
-public final class Key implements Comparable<Key> {
+public final class Key implements Comparable<Key>, KeyView {
   public static final int SLOT_COUNT = 1 << 16;
   public static final int MAX_STRIPE_COUNT = (1 << 12) - 1;
-
-  private static final int SLOT_BITS = 16;
-  private static final long LOW_BITS = 0x0101010101010101L;
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final byte[] bytes;
 
@@ -45,7 +36,7 @@ public final class Key implements Comparable<Key> {
   /** Returns the key that is stored with {@code bytes} in {@code slot}, which may be a stripe. */
   public static Key wrapInSlot(byte[] bytes, int slot) {
     Key base = wrap(bytes);
-    return base.getStripe(reverseSlotBits(slot - base.getSlot()));
+    return base.getStripe(KeyHashes.reverseSlotBits(slot - base.getSlot()));
   }
 
   /** Returns stripe {@code index} of this base key. Index 0 is the base key itself. */
@@ -54,15 +45,12 @@ public final class Key implements Comparable<Key> {
       return this;
     }
     Key stripe = new Key(bytes, index);
-    stripe.slot = (char) (getSlot() + reverseSlotBits(index));
-    stripe.hash = mixStripeIndex(hashCode(), index);
+    stripe.slot = KeyHashes.toStripeSlot(getSlot(), index);
+    stripe.hash = KeyHashes.toStripeHash(hashCode(), index);
     return stripe;
   }
 
-  public boolean isStripe() {
-    return stripeIndex != 0;
-  }
-
+  @Override
   public int getStripeIndex() {
     return stripeIndex;
   }
@@ -82,16 +70,20 @@ public final class Key implements Comparable<Key> {
     // The lowest index belongs to the offset with the most trailing zeros.
     int beforeFirstOffset = (firstSlot - getSlot() - 1) & (SLOT_COUNT - 1);
     int lastOffset = beforeFirstOffset + endSlot - firstSlot;
-    return reverseSlotBits(lastOffset & -Integer.highestOneBit(beforeFirstOffset ^ lastOffset));
+    return KeyHashes.reverseSlotBits(
+        lastOffset & -Integer.highestOneBit(beforeFirstOffset ^ lastOffset));
   }
 
-  private static int reverseSlotBits(int value) {
-    return Integer.reverse(value) >>> SLOT_BITS;
-  }
-
-  /** The factor is odd, so keys with equal bytes and equal hashes are equal. */
-  private static int mixStripeIndex(int baseHash, int index) {
-    return baseHash + index * 0x9E3779B9;
+  /** Returns a copy of {@code view}, with its hash and slot. */
+  public static Key copyOf(KeyView view) {
+    int offset = view.getKeyOffset();
+    Key key =
+        new Key(
+            Arrays.copyOfRange(view.getKeyBuffer(), offset, offset + view.getKeyLength()),
+            view.getStripeIndex());
+    key.hash = view.getKeyHash();
+    key.slot = (char) view.getSlot();
+    return key;
   }
 
   /** Returns a key backed by {@code bytes}, which the caller must not modify afterwards. */
@@ -108,13 +100,39 @@ public final class Key implements Comparable<Key> {
     return bytes;
   }
 
+  @Override
+  public byte[] getKeyBuffer() {
+    return bytes;
+  }
+
+  @Override
+  public int getKeyOffset() {
+    return 0;
+  }
+
+  @Override
+  public int getKeyLength() {
+    return bytes.length;
+  }
+
+  @Override
+  public int getKeyHash() {
+    return hashCode();
+  }
+
+  @Override
+  public Key toKey() {
+    return this;
+  }
+
   /** Returns the slot of the hash tag, or of the whole key if it has no hash tag. */
+  @Override
   public int getSlot() {
     if (slot == 0) {
-      int tagEnd = findTagEnd();
-      int start = tagEnd < 0 ? 0 : findByte('{', 0) + 1;
-      int baseSlot = hashRange(start, tagEnd < 0 ? bytes.length : tagEnd) >>> SLOT_BITS;
-      slot = (char) (baseSlot + reverseSlotBits(stripeIndex));
+      int baseHash = KeyHashes.toBaseHash(hashCode(), stripeIndex);
+      slot =
+          KeyHashes.toStripeSlot(
+              KeyHashes.computeBaseSlot(bytes, 0, bytes.length, baseHash), stripeIndex);
     }
     return slot;
   }
@@ -124,42 +142,12 @@ public final class Key implements Comparable<Key> {
    * one.
    */
   public boolean hasHashTag() {
-    return findTagEnd() >= 0;
+    return KeyHashes.hasHashTag(bytes);
   }
 
   public boolean startsWith(Key prefix) {
     int length = prefix.bytes.length;
     return bytes.length >= length && Arrays.equals(bytes, 0, length, prefix.bytes, 0, length);
-  }
-
-  private int findTagEnd() {
-    int open = findByte('{', 0);
-    int close = open < 0 ? -1 : findByte('}', open + 1);
-    return close > open + 1 ? close : -1;
-  }
-
-  private int findByte(char target, int fromIndex) {
-    int i = fromIndex;
-    // Skips the words that have no such byte: the expression is nonzero if a byte of word is zero.
-    for (; i <= bytes.length - Long.BYTES; i += Long.BYTES) {
-      long word = (long) WORDS.get(bytes, i) ^ (target * LOW_BITS);
-      if (((word - LOW_BITS) & ~word & (LOW_BITS << 7)) != 0) {
-        break;
-      }
-    }
-    for (; i < bytes.length; i++) {
-      if (bytes[i] == target) {
-        return i;
-      }
-    }
-    return -1;
-  }
-
-  private int hashRange(int start, int end) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, start, end - start);
-    // A CRC is linear; the multiplication spreads keys that differ in a few digits.
-    return (int) ((checksum.getValue() * 0x9E3779B97F4A7C15L) >>> 32);
   }
 
   @Override
@@ -178,7 +166,7 @@ public final class Key implements Comparable<Key> {
   @Override
   public int hashCode() {
     if (hash == 0) {
-      hash = mixStripeIndex(hashRange(0, bytes.length), stripeIndex);
+      hash = KeyHashes.toStripeHash(KeyHashes.computeBaseHash(bytes, 0, bytes.length), stripeIndex);
     }
     return hash;
   }

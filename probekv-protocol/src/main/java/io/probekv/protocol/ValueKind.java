@@ -1,6 +1,7 @@
 package io.probekv.protocol;
 
 import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.Since;
 
 /** What a stored value is. It is stored beside the value, so no bytes can imitate another kind. */
@@ -36,6 +37,14 @@ public enum ValueKind {
   @SuppressWarnings("EnumOrdinal") // The ordinal is the documented encoding.
   public byte toByte() {
     return (byte) ordinal();
+  }
+
+  /** Reverses {@link #toByte}, or throws {@link MalformedMessageException}. */
+  public static ValueKind fromByte(int code) {
+    if (code < 0 || code >= VALUES.length) {
+      throw new MalformedMessageException("unknown value kind " + code);
+    }
+    return VALUES[code];
   }
 
   /**

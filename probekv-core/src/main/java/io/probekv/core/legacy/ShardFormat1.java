@@ -8,6 +8,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.peer.Vote;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;
@@ -66,7 +67,7 @@ public final class ShardFormat1 {
           timestamp,
           timestamp,
           participants,
-          writes.stream().map(KeyWrite::upgrade).toList(),
+          WriteList.copyOf(writes.stream().map(KeyWrite::upgrade).toList()),
           replacements.stream().map(Replacement::upgrade).toList(),
           readKeys,
           dependencies,

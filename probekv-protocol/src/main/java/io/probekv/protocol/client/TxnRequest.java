@@ -7,6 +7,7 @@ import io.probekv.protocol.Operation;
 import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.SlotCursor;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
@@ -80,10 +81,19 @@ public sealed interface TxnRequest extends Request {
   record Commit(
       long handle,
       @Nullable TxnOptions begin,
-      List<Write> writes,
+      WriteList writes,
       List<Condition> conditions,
       List<DirectGrant> grants)
       implements GrantCarrier {
+    public Commit(
+        long handle,
+        @Nullable TxnOptions begin,
+        List<Write> writes,
+        List<Condition> conditions,
+        List<DirectGrant> grants) {
+      this(handle, begin, WriteList.copyOf(writes), conditions, grants);
+    }
+
     public Commit(
         long handle, @Nullable TxnOptions begin, List<Write> writes, List<Condition> conditions) {
       this(handle, begin, writes, conditions, List.of());

@@ -6,6 +6,7 @@ import io.probekv.protocol.LockMode;
 import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Since;
@@ -162,7 +163,7 @@ public sealed interface ShardMessage extends PeerMessage
       boolean holdsAllLocks,
       int maxAddWaitMs,
       int[] participants,
-      List<Write> writes,
+      WriteList writes,
       List<Condition> conditions,
       LogicalWrites logicalWrites,
       @Since(value = ClusterVersions.SECOND, ignorable = true) long deadlineTimestamp,

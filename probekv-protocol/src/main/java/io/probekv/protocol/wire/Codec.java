@@ -10,9 +10,9 @@ import java.util.Arrays;
  * constants changes the format. A released type changes only by {@link Since} additions. Supported
  * types: {@code boolean}, {@code int}, {@code long} (see {@link Fixed}), {@code byte[]}, {@code
  * int[]}, {@code long[]}, {@code String}, enums, {@code List}, records, sealed interfaces whose
- * records have a {@link Tag}, {@code Key}, and any reference type marked {@code @Nullable}. Types
- * must not be recursive. Instances are thread-safe and expensive to create: keep them in static
- * fields.
+ * records have a {@link Tag}, {@code Key}, {@code WriteList}, and any reference type marked
+ * {@code @Nullable}. Types must not be recursive. Instances are thread-safe and expensive to
+ * create: keep them in static fields.
  */
 public final class Codec<T> {
   /** Starts an envelope. No tag, boolean, enum or shortest varint starts with these bytes. */

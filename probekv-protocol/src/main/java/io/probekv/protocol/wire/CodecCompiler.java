@@ -1,6 +1,7 @@
 package io.probekv.protocol.wire;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.WriteList;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -51,6 +52,9 @@ final class CodecCompiler {
   private CodecCompiler() {}
 
   static TypeCodec compileClass(Class<?> type) {
+    if (type == WriteList.class) {
+      return findValueCodec("Writes");
+    }
     if (type.isRecord()) {
       return RECORD_CODECS.get(type);
     }

@@ -1,6 +1,8 @@
 package io.probekv.protocol.wire;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class ValueCodecs {
   /** A list starts no larger than this, so a false count cannot allocate more than its elements. */
   private static final int MAX_INITIAL_CAPACITY = 1024;
-
-  /** Plus a stripe's index, it precedes that stripe's bytes. No frame holds a key this long. */
-  private static final int STRIPE_MARKER = 1 << 27;
 
   private static final ClassValue<Integer> TAGS =
       new ClassValue<>() {
@@ -39,18 +38,37 @@ final class ValueCodecs {
   }
 
   static void writeKey(WireWriter output, Key key) {
-    if (key.isStripe()) {
-      output.writeVarInt(STRIPE_MARKER + key.getStripeIndex());
-    }
-    output.writeBytes(key.getBytes());
+    output.writeKey(key, key.getStripeIndex());
   }
 
   static Key readKey(WireReader input) {
     int length = input.readVarInt();
-    if (length <= STRIPE_MARKER || length > STRIPE_MARKER + Key.MAX_STRIPE_COUNT) {
-      return Key.wrap(input.readRaw(length));
+    int stripeIndex = WireReader.toStripeIndex(length);
+    return stripeIndex == 0
+        ? Key.wrap(input.readRaw(length))
+        : Key.wrap(input.readBytes()).getStripe(stripeIndex);
+  }
+
+  static void writeWrites(WireWriter output, WriteList writes) {
+    if (writes.hasAdditions()) {
+      writeList(InlineWrites.CODEC, output, writes);
+    } else {
+      output.writeVarInt(writes.size());
+      writes.writeBody(output);
     }
-    return Key.wrap(input.readBytes()).getStripe(length - STRIPE_MARKER);
+  }
+
+  static WriteList readWrites(WireReader input) {
+    int count = input.readCount();
+    WriteList writes = WriteList.tryRead(input, count);
+    if (writes != null) {
+      return writes;
+    }
+    WriteList.Builder builder = new WriteList.Builder();
+    for (int i = 0; i < count; i++) {
+      builder.append((Write) InlineWrites.CODEC.readValue(input));
+    }
+    return builder.build();
   }
 
   static void writeInts(WireWriter output, int[] values) {

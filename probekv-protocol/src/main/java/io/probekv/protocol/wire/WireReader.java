@@ -1,5 +1,6 @@
 package io.probekv.protocol.wire;
 
+import io.probekv.protocol.Key;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
@@ -7,8 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link WireWriter} wrote. Bad input throws {@link MalformedMessageException}. */
 public final class WireReader {
-  private final byte[] buffer;
-  private final int limit;
+  /** Plus a stripe's index, it precedes that stripe's bytes. No frame holds a key this long. */
+  static final int STRIPE_MARKER = 1 << 27;
+
+  private byte[] buffer;
+  private int limit;
   private int position;
 
   /**
@@ -31,6 +35,18 @@ public final class WireReader {
     this.buffer = buffer;
     this.position = Objects.checkFromIndexSize(offset, length, buffer.length);
     this.limit = offset + length;
+  }
+
+  /** Continues with another range, so that one reader serves many buffers. */
+  public void reset(byte[] newBuffer, int offset, int length) {
+    position = Objects.checkFromIndexSize(offset, length, newBuffer.length);
+    buffer = newBuffer;
+    limit = offset + length;
+  }
+
+  /** Returns the backing array, which the caller must not modify. */
+  public byte[] getBuffer() {
+    return buffer;
   }
 
   /** Returns a reader of the remaining bytes, with a position of its own. */
@@ -76,6 +92,13 @@ public final class WireReader {
   }
 
   public long readVarLong() {
+    if (position < limit && buffer[position] >= 0) {
+      return buffer[position++];
+    }
+    return readMultiByteVarLong();
+  }
+
+  private long readMultiByteVarLong() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       int next = readByte();
@@ -119,6 +142,13 @@ public final class WireReader {
   public byte[] readRaw(int length) {
     int offset = skipBytes(length);
     return Arrays.copyOfRange(buffer, offset, offset + length);
+  }
+
+  /** Returns the stripe index that a key's first varint marks, or 0 if it is the key's length. */
+  public static int toStripeIndex(int firstVarInt) {
+    return firstVarInt > STRIPE_MARKER && firstVarInt <= STRIPE_MARKER + Key.MAX_STRIPE_COUNT
+        ? firstVarInt - STRIPE_MARKER
+        : 0;
   }
 
   public String readString() {

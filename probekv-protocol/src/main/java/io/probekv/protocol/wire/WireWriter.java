@@ -1,5 +1,6 @@
 package io.probekv.protocol.wire;
 
+import io.probekv.protocol.KeyView;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -90,6 +91,15 @@ public final class WireWriter {
   public void writeBytes(byte[] value) {
     writeVarInt(value.length);
     writeRaw(value, 0, value.length);
+  }
+
+  /** Writes the bytes of {@code key} as those of stripe {@code stripeIndex}. */
+  public void writeKey(KeyView key, int stripeIndex) {
+    if (stripeIndex != 0) {
+      writeVarInt(WireReader.STRIPE_MARKER + stripeIndex);
+    }
+    writeVarInt(key.getKeyLength());
+    writeRaw(key.getKeyBuffer(), key.getKeyOffset(), key.getKeyLength());
   }
 
   public void writeString(String value) {

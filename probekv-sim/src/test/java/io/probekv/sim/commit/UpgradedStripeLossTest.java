@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.protocol.stripe.StripeValue;
@@ -109,7 +110,7 @@ final class UpgradedStripeLossTest extends StripeLossFixture {
       for (int i = 0; i < components.length; i++) {
         arguments[i] =
             components[i].getName().equals("writes")
-                ? writes
+                ? WriteList.copyOf(writes)
                 : components[i].getAccessor().invoke(prepare);
       }
       return ShardMessage.Prepare.class

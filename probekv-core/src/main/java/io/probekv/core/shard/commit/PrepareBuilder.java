@@ -13,6 +13,7 @@ import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -98,7 +99,7 @@ final class PrepareBuilder {
         context.clock.nextTimestamp(),
         shardTime,
         request.participants(),
-        writes,
+        WriteList.copyOf(writes),
         replacements,
         readKeys,
         dependencyIds,

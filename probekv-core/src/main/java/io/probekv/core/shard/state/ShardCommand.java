@@ -7,7 +7,7 @@ import io.probekv.core.replication.ForkIncarnations;
 import io.probekv.core.shard.data.RetainedSnapshot;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
-import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.peer.LogicalWrites;
 import io.probekv.protocol.peer.Vote;
 import io.probekv.protocol.stripe.StripedKey;
@@ -65,7 +65,7 @@ public sealed interface ShardCommand {
       @Fixed long timestamp,
       long shardTime,
       int[] participants,
-      List<Write> writes,
+      WriteList writes,
       List<Replacement> replacements,
       List<Key> readKeys,
       List<TxnId> dependencies,

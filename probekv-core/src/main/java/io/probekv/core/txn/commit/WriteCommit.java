@@ -11,6 +11,7 @@ import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.peer.CoordinatorMessage;
@@ -344,7 +345,7 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
               holdsAllLocks,
               maxAddWaitMs,
               participants,
-              writesByShard.get(shardId),
+              WriteList.copyOf(writesByShard.get(shardId)),
               conditionsByShard.getOrDefault(shardId, List.of()),
               getLogicalWrites(shardId),
               expiryTimestamp != 0 ? expiryTimestamp : sequence.deadlineTimestamp,

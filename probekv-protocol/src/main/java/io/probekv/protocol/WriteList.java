@@ -1,0 +1,313 @@
+package io.probekv.protocol;
+
+import io.probekv.protocol.wire.InlineWrites;
+import io.probekv.protocol.wire.WireReader;
+import io.probekv.protocol.wire.WireWriter;
+import java.util.AbstractList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.RandomAccess;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable, validated list of writes in their encoded form. Its bytes on the wire and on disk
+ * are those of a {@code List<Write>}, so passing it from a request to a prepare and to a log entry
+ * only copies them.
+ *
+ * <p>A {@link WriteCursor} reads it without allocating. {@link #get} decodes an object, and is for
+ * code that is not on the path of every commit.
+ */
+public final class WriteList extends AbstractList<Write> implements RandomAccess {
+  public static final WriteList EMPTY = new WriteList(new byte[0], new int[0], 0, false);
+
+  // Each write has these fields in the index.
+  private static final int END_OFFSET = 0;
+  private static final int HASH = 1;
+  private static final int SLOT = 2;
+  private static final int FIELD_COUNT = 3;
+
+  /** Marks a computed slot. Hashes and slots are computed on first use; a race only repeats it. */
+  private static final int HAS_SLOT = Key.SLOT_COUNT;
+
+  /** An index starts no larger than this, so a false count cannot allocate more than its writes. */
+  private static final int MAX_INITIAL_COUNT = 1024;
+
+  /** The writes as {@link InlineWrites} encodes them. */
+  final byte[] bytes;
+
+  private final int[] index;
+  private final long sizeBytes;
+  private final boolean hasAdditions;
+  private Write @Nullable [] decodedWrites;
+
+  private WriteList(byte[] bytes, int[] index, long sizeBytes, boolean hasAdditions) {
+    this.bytes = bytes;
+    this.index = index;
+    this.sizeBytes = sizeBytes;
+    this.hasAdditions = hasAdditions;
+  }
+
+  /** Encodes {@code writes}, unless they are a {@code WriteList} already. */
+  public static WriteList copyOf(List<? extends Write> writes) {
+    if (writes instanceof WriteList encoded) {
+      return encoded;
+    }
+    if (writes.isEmpty()) {
+      return EMPTY;
+    }
+    long byteCount = 0;
+    for (Write write : writes) {
+      byteCount += write.getSizeBytes() + WriteCursor.MAX_OVERHEAD_BYTES;
+    }
+    Builder builder = new Builder(writes.size(), Math.toIntExact(byteCount));
+    writes.forEach(builder::append);
+    WriteList list = builder.build();
+    list.decodedWrites = writes.toArray(Write[]::new);
+    return list;
+  }
+
+  /**
+   * Validates and copies the next {@code count} writes of {@code input}. Returns null, and consumes
+   * nothing, if one of them uses an addition, which only the envelope's reader can decode.
+   */
+  public static @Nullable WriteList tryRead(WireReader input, int count) {
+    if (count == 0) {
+      return EMPTY;
+    }
+    int startOffset = input.getPosition();
+    int limit = startOffset + input.getRemainingBytes();
+    int[] index = new int[Math.min(count, MAX_INITIAL_COUNT) * FIELD_COUNT];
+    WriteCursor cursor = new WriteCursor();
+    long sizeBytes = 0;
+    int offset = startOffset;
+    for (int i = 0; i < count; i++) {
+      offset = cursor.parseWrite(input.getBuffer(), offset, limit);
+      if (cursor.isAddition()) {
+        return null;
+      }
+      if (i * FIELD_COUNT == index.length) {
+        index = Arrays.copyOf(index, Math.min(count, 2 * i) * FIELD_COUNT);
+      }
+      index[i * FIELD_COUNT + END_OFFSET] = offset - startOffset;
+      sizeBytes += cursor.getSizeBytes();
+    }
+    return new WriteList(input.readRaw(offset - startOffset), index, sizeBytes, false);
+  }
+
+  /** Appends the writes, without their count. None may {@link #hasAdditions use an addition}. */
+  public void writeBody(WireWriter output) {
+    output.writeRaw(bytes, 0, bytes.length);
+  }
+
+  /** Returns whether a write needs an envelope: only those that maintain stripes do. */
+  public boolean hasAdditions() {
+    return hasAdditions;
+  }
+
+  @Override
+  public int size() {
+    return index.length / FIELD_COUNT;
+  }
+
+  /** Returns the sum of {@link Write#getSizeBytes}. */
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  @Override
+  public Write get(int writeIndex) {
+    Objects.checkIndex(writeIndex, size());
+    Write[] decoded = decodedWrites;
+    if (decoded == null) {
+      decoded = new Write[size()];
+      decodedWrites = decoded;
+    }
+    if (decoded[writeIndex] == null) {
+      decoded[writeIndex] = new WriteCursor().moveTo(this, writeIndex).toWrite();
+    }
+    return decoded[writeIndex];
+  }
+
+  /** Returns the writes whose element of {@code groups} is {@code group}, in their order. */
+  public WriteList select(int[] groups, int group) {
+    int count = 0;
+    int byteCount = 0;
+    for (int i = 0; i < size(); i++) {
+      if (groups[i] == group) {
+        count++;
+        byteCount += getEndOffset(i) - getStartOffset(i);
+      }
+    }
+    if (count == size()) {
+      return this;
+    }
+    if (count == 0) {
+      return EMPTY;
+    }
+    Builder builder = new Builder(count, byteCount);
+    WriteCursor cursor = new WriteCursor();
+    for (int i = 0; i < size(); i++) {
+      if (groups[i] == group) {
+        builder.appendCopy(cursor.moveTo(this, i));
+      }
+    }
+    return new WriteList(
+        builder.output.getBuffer(), builder.index, builder.sizeBytes, builder.hasAdditions);
+  }
+
+  int getStartOffset(int writeIndex) {
+    return writeIndex == 0 ? 0 : getEndOffset(writeIndex - 1);
+  }
+
+  int getEndOffset(int writeIndex) {
+    return index[writeIndex * FIELD_COUNT + END_OFFSET];
+  }
+
+  /** Returns the hash of the key at {@code cursor}, which is on this list. */
+  int getKeyHash(WriteCursor cursor) {
+    int field = cursor.getIndex() * FIELD_COUNT + HASH;
+    if (index[field] == 0) {
+      int start = cursor.getKeyOffset();
+      index[field] =
+          KeyHashes.toStripeHash(
+              KeyHashes.computeBaseHash(bytes, start, start + cursor.getKeyLength()),
+              cursor.getStripeIndex());
+    }
+    return index[field];
+  }
+
+  /** Returns the slot of the key at {@code cursor}, which is on this list. */
+  int getSlot(WriteCursor cursor) {
+    int field = cursor.getIndex() * FIELD_COUNT + SLOT;
+    if (index[field] == 0) {
+      int start = cursor.getKeyOffset();
+      int baseHash = KeyHashes.toBaseHash(getKeyHash(cursor), cursor.getStripeIndex());
+      int baseSlot =
+          KeyHashes.computeBaseSlot(bytes, start, start + cursor.getKeyLength(), baseHash);
+      index[field] = HAS_SLOT | KeyHashes.toStripeSlot(baseSlot, cursor.getStripeIndex());
+    }
+    return index[field] & ~HAS_SLOT;
+  }
+
+  /** Encodes writes into a buffer that it reuses after each {@link #build}. */
+  public static final class Builder {
+    /** A larger buffer is not kept for the next list. */
+    private static final int MAX_RETAINED_BYTES = 64 << 10;
+
+    private static final int INITIAL_COUNT = 4;
+    private static final int INITIAL_BYTES = 256;
+
+    private WireWriter output;
+    private int[] index;
+    private int count;
+    private long sizeBytes;
+    private boolean hasAdditions;
+
+    public Builder() {
+      this(INITIAL_COUNT, INITIAL_BYTES);
+    }
+
+    private Builder(int writeCapacity, int byteCapacity) {
+      output = new WireWriter(byteCapacity);
+      index = new int[writeCapacity * FIELD_COUNT];
+    }
+
+    public int size() {
+      return count;
+    }
+
+    public void append(Write write) {
+      if (write instanceof Write.Add add) {
+        appendAdd(add.key(), add.delta(), add.floor());
+      } else if (write instanceof Write.Put put) {
+        appendPut(put.key(), put.value(), 0, put.value().length, put.ttlMs(), put.kind());
+      } else if (write instanceof Write.Delete) {
+        appendDelete(write.key());
+      } else {
+        InlineWrites.write(output, write);
+        hasAdditions = true;
+        endWrite(write.getSizeBytes(), 0, 0);
+      }
+    }
+
+    public void appendPut(
+        KeyView key, byte[] buffer, int valueOffset, int valueLength, long ttlMs, ValueKind kind) {
+      startWrite(WriteCursor.PUT_TAG, key, key.getStripeIndex());
+      output.writeVarInt(valueLength);
+      output.writeRaw(buffer, valueOffset, valueLength);
+      output.writeVarLong(ttlMs);
+      output.writeByte(kind.toByte());
+      hasAdditions |= WriteCursor.isAddedKind(kind);
+      endWrite(key.getKeyLength() + valueLength, 0, 0);
+    }
+
+    public void appendDelete(KeyView key) {
+      startWrite(WriteCursor.DELETE_TAG, key, key.getStripeIndex());
+      endWrite(key.getKeyLength(), 0, 0);
+    }
+
+    public void appendAdd(KeyView key, long delta, long floor) {
+      appendAdd(key, key.getStripeIndex(), delta, floor);
+    }
+
+    /** Appends an add to stripe {@code stripeIndex} of the counter that {@code key} belongs to. */
+    public void appendAdd(KeyView key, int stripeIndex, long delta, long floor) {
+      startWrite(WriteCursor.ADD_TAG, key, stripeIndex);
+      output.writeVarLong(delta);
+      output.writeFixedLong(floor);
+      endWrite(key.getKeyLength(), 0, 0);
+    }
+
+    /** Appends the write at {@code cursor}, with its hash and slot if they are computed. */
+    public void appendCopy(WriteCursor cursor) {
+      WriteList source = cursor.getList();
+      int startOffset = source.getStartOffset(cursor.getIndex());
+      int fields = cursor.getIndex() * FIELD_COUNT;
+      output.writeRaw(source.bytes, startOffset, source.index[fields + END_OFFSET] - startOffset);
+      hasAdditions |= cursor.isAddition();
+      endWrite(cursor.getSizeBytes(), source.index[fields + HASH], source.index[fields + SLOT]);
+    }
+
+    /** Returns the appended writes, and empties this builder. */
+    public WriteList build() {
+      WriteList list =
+          count == 0
+              ? EMPTY
+              : new WriteList(
+                  output.toByteArray(),
+                  Arrays.copyOf(index, count * FIELD_COUNT),
+                  sizeBytes,
+                  hasAdditions);
+      clear();
+      return list;
+    }
+
+    public void clear() {
+      if (output.getBuffer().length > MAX_RETAINED_BYTES) {
+        output = new WireWriter(INITIAL_BYTES);
+        index = new int[INITIAL_COUNT * FIELD_COUNT];
+      }
+      output.truncate(0);
+      count = 0;
+      sizeBytes = 0;
+      hasAdditions = false;
+    }
+
+    private void startWrite(int tag, KeyView key, int stripeIndex) {
+      output.writeByte(tag);
+      output.writeKey(key, stripeIndex);
+    }
+
+    private void endWrite(int writeBytes, int hash, int markedSlot) {
+      int fields = count++ * FIELD_COUNT;
+      if (fields == index.length) {
+        index = Arrays.copyOf(index, 2 * fields);
+      }
+      index[fields + END_OFFSET] = output.size();
+      index[fields + HASH] = hash;
+      index[fields + SLOT] = markedSlot;
+      sizeBytes += writeBytes;
+    }
+  }
+}
