@@ -31,14 +31,6 @@ final class BackupLoader {
   /** Less than a transaction's idle timeout. */
   private static final long DELETE_CHECK_TIMEOUT_SECONDS = 10;
 
-  /** Repeating a transaction of a restore is harmless, so an unknown outcome may be retried. */
-  static final TransactionOptions OPTIONS =
-      TransactionOptions.DEFAULT
-          .withLabel("restore")
-          .withIdempotent(true)
-          .withBoundedConcurrency(true)
-          .withRetryTimeout(Duration.ofMinutes(2));
-
   /** Blocks until a batch may be written to the shard that ends at {@code endSlot}. */
   interface BatchPacer {
     void awaitCapacity(int endSlot, int sizeBytes) throws IOException;
@@ -98,14 +90,12 @@ final class BackupLoader {
   /** While the change feed is stalled, it waits without the batch's locks. */
   private CompletableFuture<Long> commitBatch(
       List<BackupEntry> batch, Key progressKey, long endProgress) {
-    return client
-        .runTransactionAsync(
-            OPTIONS,
+    return RestoreTransactions.runTransaction(
+            client,
             transaction -> writeAbsentEntries(transaction, batch, progressKey, endProgress))
         .exceptionallyCompose(
             error ->
-                (error instanceof CompletionException ? error.getCause() : error)
-                        instanceof TimeoutException
+                RestoreTransactions.getCause(error) instanceof TimeoutException
                     ? deleteCheck
                         .get()
                         .thenCompose(unused -> commitBatch(batch, progressKey, endProgress))

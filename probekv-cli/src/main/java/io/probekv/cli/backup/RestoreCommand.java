@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -268,15 +269,24 @@ public final class RestoreCommand implements Callable<Integer> {
       RestoreMarker marker,
       Predicate<byte @Nullable []> isAcceptable,
       List<Write> writes) {
-    client.runTransactionWithoutResult(
-        BackupLoader.OPTIONS,
-        transaction -> {
-          byte[] runId = transaction.getForUpdate(marker.getRunKey());
-          if (!isAcceptable.test(runId)) {
-            marker.requireOwnRun(runId);
-          }
-          writes.forEach(transaction::write);
-        });
+    try {
+      RestoreTransactions.runTransaction(
+              client,
+              transaction ->
+                  transaction
+                      .getForUpdate(marker.getRunKey())
+                      .thenApply(
+                          runId -> {
+                            if (!isAcceptable.test(runId)) {
+                              marker.requireOwnRun(runId);
+                            }
+                            writes.forEach(transaction::write);
+                            return true;
+                          }))
+          .join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
   }
 
   private void requireNoKeys(ProbeKvClient client, Key prefix) {
