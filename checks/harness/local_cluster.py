@@ -18,6 +18,8 @@ from checks.harness import java, pages
 from checks.harness.script import SetupError, get_base_port, get_launcher, require_setup, wait_or_fail, wait_until
 from checks.harness.wall_clock import create_clock_environment, delete_clock_files
 
+BALANCING_TIMEOUT_SECONDS = 30
+
 
 class CommandProcess(subprocess.Popen[bytes]):
     """A process whose stdout and stderr go to a new file in directory."""
@@ -62,6 +64,8 @@ class LocalCluster:
                 self.run_command("certs", "create", "--dir", self.certificate_directory, "--hosts", "127.0.0.1")
                 self.options += ("--server-option", f"tls-dir={self.certificate_directory}/server")
             self.start_servers("--base-port", self.base_port, *self.options)
+            if not any("no-balancing" in str(option) for option in self.options):
+                wait_until(self.are_leaders_balanced, BALANCING_TIMEOUT_SECONDS)
         except BaseException:
             self.__exit__()
             raise
@@ -188,6 +192,12 @@ class LocalCluster:
     def get_status(self) -> Any:
         arguments = ("status", "--connect", self.addresses, "--json")
         return parse_status(self.run_command(*arguments, check=False, environment=java.create_environment())[1])
+
+    def are_leaders_balanced(self) -> bool:
+        """A server that starts late misses its elections. Balancing corrects that, and aborts open transactions."""
+        counts = [count for count in self.read_metric("replication_leaders") if count is not None] or [0]
+        counts[counts.index(max(counts))] -= 1  # The placement group has no load.
+        return max(counts) - min(counts) <= 1
 
     def spread_leaders(self) -> list[dict[str, Any]]:
         """Gives each of three servers an equal share of the shards' leaderships, and returns the shards' status."""

@@ -54,4 +54,4 @@ async def run_case(cluster):
     return bool(mismatches), ", ".join(mismatches) or "all four replies had the expected code"
 
 
-run_async_script(run_case, "--servers", 3, "--shards", 6)
+run_async_script(run_case, "--servers", 3, "--shards", 6, "--server-option", "no-balancing=true")

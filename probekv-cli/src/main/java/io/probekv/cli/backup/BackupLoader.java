@@ -2,12 +2,10 @@ package io.probekv.cli.backup;
 
 import io.probekv.client.AsyncTransaction;
 import io.probekv.client.ProbeKvClient;
-import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,8 +89,7 @@ final class BackupLoader {
   private CompletableFuture<Long> commitBatch(
       List<BackupEntry> batch, Key progressKey, long endProgress) {
     return RestoreTransactions.runTransaction(
-            client,
-            transaction -> writeAbsentEntries(transaction, batch, progressKey, endProgress))
+            client, transaction -> writeAbsentEntries(transaction, batch, progressKey, endProgress))
         .exceptionallyCompose(
             error ->
                 RestoreTransactions.getCause(error) instanceof TimeoutException

@@ -29,6 +29,7 @@ final class RestoreTransactionsTest extends FeedFixture {
     pauseEnd.complete(true);
 
     assertThat(clients.awaitResult(result)).isTrue();
-    assertThat(clients.awaitResult(client.getAllAsync(List.of(firstKey))).get(0)).containsExactly(7);
+    assertThat(clients.awaitResult(client.getAllAsync(List.of(firstKey))).get(0))
+        .containsExactly(7);
   }
 }
