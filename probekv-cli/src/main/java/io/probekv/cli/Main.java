@@ -25,6 +25,7 @@ import io.probekv.cli.locks.TransactionsCommand;
 import io.probekv.cli.status.StatusCommand;
 import io.probekv.server.command.RootCommand;
 import io.probekv.server.command.ServerCommand;
+import io.probekv.transport.HostResolver;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.HelpCommand;
@@ -34,6 +35,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    HostResolver.shortenJvmCache();
     System.exit(createCommandLine().execute(arguments));
   }
 

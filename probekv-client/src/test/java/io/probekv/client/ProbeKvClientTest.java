@@ -335,10 +335,10 @@ class ProbeKvClientTest extends FakeClusterFixture {
         new HostResolver(
             host -> {
               if (host.equals("localhost")) {
-                return InetAddress.getLoopbackAddress();
+                return new InetAddress[] {InetAddress.getLoopbackAddress()};
               }
               lookupStarted.complete(null);
-              return slowAnswer.join();
+              return new InetAddress[] {slowAnswer.join()};
             });
     String slowAddress = leader.getAddress().replace("localhost", "slow");
     ClusterMap map =

@@ -22,6 +22,7 @@ import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.loop.ServerLoop;
 import io.probekv.server.loop.Sockets;
 import io.probekv.server.net.BlockedPeers;
+import io.probekv.server.net.ConnectionBudget;
 import io.probekv.server.net.HandshakeHandler;
 import io.probekv.server.net.Listener;
 import io.probekv.server.net.LoopContext;
@@ -121,14 +122,18 @@ public final class Server {
     if (settings.blockedPeersFile() != null) {
       network.blockedPeers().watchFile(settings.blockedPeersFile(), acceptorGroup);
     }
+    ConnectionBudget budget = ConnectionBudget.createForProcess();
     Listener.bindPort(
         acceptorGroup,
         settings.listenAddress(),
+        budget::admitToMainPort,
         channel -> HandshakeHandler.acceptChannel(channel, loops, settings.isStandalone()));
-    Listener.bindPort(acceptorGroup, settings.getRespAddress(), this::acceptRespChannel);
+    Listener.bindPort(
+        acceptorGroup, settings.getRespAddress(), budget::admitToRespPort, this::acceptRespChannel);
     Listener.bindPort(
         httpGroup,
         settings.getHttpAddress(),
+        budget::admitToHttpPort,
         channel ->
             HttpEndpoints.acceptChannel(channel, monitor::scrapeMetrics, monitor::checkReadiness));
     LOG.info(

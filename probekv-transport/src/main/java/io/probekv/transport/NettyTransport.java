@@ -4,8 +4,10 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioChannelOption;
@@ -29,7 +31,11 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Transport} over TCP, with optional TLS. */
+@ChannelHandler.Sharable // Each address gets a channel, of which at most one connects.
 final class NettyTransport extends SimpleChannelInboundHandler<WireReader> implements Transport {
+  /** Allows for one retransmission of the SYN, after which the next address is tried. */
+  private static final int ADDRESS_TIMEOUT_MS = 1500;
+
   private static final long ACKNOWLEDGEMENT_DELAY_MICROS = 40_000;
   private static final WriteBufferWaterMark UNSENT_BYTES =
       new WriteBufferWaterMark(2 << 20, 4 << 20);
@@ -58,20 +64,19 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // Every outcome is passed to the listener.
   public void connect() {
-    runtime
-        .resolver()
-        .resolveHost(address.getHostString())
-        .thenAcceptAsync(
-            host -> {
-              if (!closed) {
-                connectResolved(new InetSocketAddress(host, address.getPort()));
-              }
-            },
-            runtime.eventLoop())
+    new Dialer(runtime.resolver(), runtime.eventLoop(), this::connectResolved)
+        .dialHost(address)
         .whenCompleteAsync(
             (unused, failure) -> {
-              if (failure != null) {
-                reportError(ClientThreads.unwrapFailure(failure));
+              if (failure == null || closed) {
+                return;
+              }
+              Throwable cause = ClientThreads.unwrapFailure(failure);
+              if (cause instanceof ConnectTimeoutException) {
+                // The name may have another address by now. The listener has the overall timeout.
+                connect();
+              } else {
+                reportError(cause);
               }
             },
             runtime.eventLoop());
@@ -93,7 +98,10 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
     }
   }
 
-  private void connectResolved(InetSocketAddress resolved) {
+  private @Nullable ChannelFuture connectResolved(InetSocketAddress resolved) {
+    if (closed) {
+      return null;
+    }
     // In handlerAdded, Netty would only log an error and leave the connection silent.
     SSLContext sslContext = runtime.sslContext();
     sslHandler = sslContext == null ? null : ClientTls.createHandler(sslContext, address);
@@ -101,18 +109,14 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
         new Bootstrap()
             .group(runtime.eventLoop())
             .channelFactory((ChannelFactory<Channel>) this::openChannel)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, ADDRESS_TIMEOUT_MS)
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.SO_KEEPALIVE, true)
             .option(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
             .handler(this)
             .connect(resolved);
     channel = connecting.channel();
-    connecting.addListener(
-        result -> {
-          if (!result.isSuccess()) {
-            reportError(result.cause());
-          }
-        });
+    return connecting;
   }
 
   @Override

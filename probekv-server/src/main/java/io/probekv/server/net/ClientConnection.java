@@ -75,6 +75,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final Role role;
   private final String user;
   private final long expectedClusterId;
+  private final String transactionRefusal;
   private final FrameWriter writer;
   private final FlushScheduler flusher;
   private final RefusalPause refusalPause = new RefusalPause();
@@ -101,6 +102,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     user = grant.user();
     context.getAuthenticator().trackGrants(channel, List.of(grant));
     this.expectedClusterId = expectedClusterId;
+    transactionRefusal = ConnectionBudget.getTransactionRefusal(channel);
     epochId = context.getLoop().getEpochId();
     writer = new FrameWriter(channel);
     flusher = new FlushScheduler(context.getLoop(), this::flushReplies);
@@ -258,6 +260,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void dispatchRequest(long requestId, Request request) {
+    if (!transactionRefusal.isEmpty()
+        && request instanceof TxnRequest
+        && !(request instanceof TxnRequest.Ping)) {
+      // No transaction has run on this connection, so the client may repeat each one elsewhere.
+      sendReply(requestId, Reply.Failure.of(ErrorCode.UNAVAILABLE, transactionRefusal));
+      return;
+    }
     String denial = role.checkRequest(request);
     // The handshake could not check the cluster id if it arrived before the server had one.
     Reply.Failure clusterError = context.checkClusterId(expectedClusterId);

@@ -123,6 +123,7 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
               + " of cluster "
               + ClusterMap.formatClusterId(member.clusterId()));
     } else {
+      ConnectionBudget.exemptPeer(channel);
       moveToLoop(target, () -> member.transport().acceptConnection(channel, peer));
     }
   }

@@ -6,16 +6,19 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.probekv.server.loop.ServerLoop;
 import io.probekv.server.loop.Sockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
-/** Accepts a bounded number of connections on one port. */
+/** Accepts connections on one port. */
 public final class Listener {
-  private static final int MAX_CONNECTIONS = 20_000;
+  /** Below the idle timeouts of load balancers and NAT. It also finds dead clients. */
+  private static final int KEEPALIVE_IDLE_SECONDS = 120;
+
   private static final String OWN_HOST_ADDRESS = "127.0.1.1";
 
   private Listener() {}
@@ -32,23 +35,16 @@ public final class Listener {
   }
 
   /**
-   * Listens on {@code address} until {@code acceptor} shuts down. {@code onAccepted} runs on the
-   * acceptor's thread, and the channel reads nothing until auto-read is turned on.
+   * Listens on {@code address} until {@code acceptor} shuts down, and returns the bound address.
+   * {@code onAccepted} runs on the acceptor's thread for each channel that {@code admission}
+   * accepts, and the channel reads nothing until auto-read is turned on.
    */
-  public static void bindPort(
-      EventLoopGroup acceptor, InetSocketAddress address, Consumer<Channel> onAccepted)
-      throws IOException {
-    bindPort(acceptor, address, MAX_CONNECTIONS, onAccepted);
-  }
-
-  /** Likewise with a limit of {@code maxConnections}. Returns the bound address. */
-  static InetSocketAddress bindPort(
+  public static InetSocketAddress bindPort(
       EventLoopGroup acceptor,
       InetSocketAddress address,
-      int maxConnections,
+      Predicate<Channel> admission,
       Consumer<Channel> onAccepted)
       throws IOException {
-    AtomicInteger connectionCount = new AtomicInteger();
     ChannelFuture binding =
         new ServerBootstrap()
             .group(acceptor)
@@ -60,11 +56,10 @@ public final class Listener {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    channel.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
-                    if (connectionCount.incrementAndGet() > maxConnections) {
-                      ChannelErrors.closeWithWarning(
-                          channel, "the port has " + maxConnections + " connections");
-                    } else {
+                    channel
+                        .config()
+                        .setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+                    if (admission.test(channel)) {
                       channel.eventLoop().execute(() -> onAccepted.accept(channel));
                     }
                   }

@@ -9,27 +9,22 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.probekv.core.auth.Role;
 import io.probekv.protocol.Limits;
 import io.probekv.server.loop.ServerLoop;
 import io.probekv.server.loop.Sockets;
 import io.probekv.transport.Addresses;
+import io.probekv.transport.Dialer;
 import io.probekv.transport.FrameDecoder;
+import io.probekv.transport.HostResolver;
 import io.probekv.transport.TlsHandler;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
 /** Opens one connection to another server: name lookup, TCP and TLS. */
 final class PeerDialer {
   /** Below the kernel's first SYN retransmission, so that a healed partition is noticed sooner. */
   private static final int CONNECT_TIMEOUT_MS = 900;
-
-  /** It grows, so that one slow lookup delays no other. */
-  private static final Executor RESOLVER =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("probekv-resolver", true));
 
   private final ServerLoop loop;
   private final NetworkSettings settings;
@@ -47,29 +42,24 @@ final class PeerDialer {
 
   void dialAddress(String address) {
     InetSocketAddress unresolved = Addresses.parseAddress(address);
-    // A name lookup blocks, and its result may change between attempts.
-    RESOLVER.execute(
-        () -> {
-          InetSocketAddress resolved =
-              new InetSocketAddress(unresolved.getHostString(), unresolved.getPort());
-          loop.execute(resolved.isUnresolved() ? onFailed : () -> connectSocket(resolved));
-        });
+    var unused =
+        new Dialer(HostResolver.SYSTEM, loop, this::connectSocket)
+            .dialHost(unresolved)
+            .whenComplete(
+                (attempt, failure) ->
+                    loop.execute(
+                        failure == null
+                            ? () -> secureChannel(attempt.channel(), unresolved)
+                            : onFailed));
   }
 
-  private void connectSocket(InetSocketAddress address) {
-    ChannelFuture connection =
-        new Bootstrap()
-            .group(loop.getEventLoop())
-            .channel(Sockets.getChannelType())
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-            .handler(new FrameDecoder(Limits.MAX_FRAME_BYTES))
-            .connect(address);
-    connection.addListener(
-        result ->
-            loop.execute(
-                result.isSuccess()
-                    ? () -> secureChannel(connection.channel(), address)
-                    : onFailed));
+  private ChannelFuture connectSocket(InetSocketAddress address) {
+    return new Bootstrap()
+        .group(loop.getEventLoop())
+        .channel(Sockets.getChannelType())
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+        .handler(new FrameDecoder(Limits.MAX_FRAME_BYTES))
+        .connect(address);
   }
 
   private void secureChannel(Channel channel, InetSocketAddress address) {

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +42,15 @@ class ListenerTest {
         Listener.bindPort(
             acceptor,
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            1,
+            new ConnectionBudget(64, () -> 0)::admitToRespPort,
             channel ->
                 accepted.add(
                     channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {7})).channel()));
+    List<Socket> earlier = new ArrayList<>();
+    for (int index = 1; index < ConnectionBudget.MIN_CLIENTS_PER_PORT; index++) {
+      earlier.add(openSocket(address));
+      accepted.take();
+    }
     try (Socket first = openSocket(address);
         Socket second = openSocket(address)) {
       assertThat(first.getInputStream().read()).isEqualTo(7);
@@ -53,6 +60,9 @@ class ListenerTest {
         assertThat(third.getInputStream().read()).isEqualTo(7);
       }
     } finally {
+      for (Socket socket : earlier) {
+        socket.close();
+      }
       acceptor.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
     }
   }
