@@ -34,6 +34,7 @@ public final class SimNetwork {
   private final Long2ObjectOpenHashMap<Link> links = new Long2ObjectOpenHashMap<>();
   private List<Predicate<Envelope>> filters = List.of();
   private NetworkConditions conditions = NetworkConditions.DEFAULT;
+  private long clientDelayMicros = 150;
   private long remoteMessageCount;
   private final IntOpenHashSet refusingServerIds = new IntOpenHashSet();
 
@@ -93,6 +94,15 @@ public final class SimNetwork {
 
   public void setConditions(NetworkConditions conditions) {
     this.conditions = conditions;
+  }
+
+  /** Sets the one-way delay of the client connections that are opened from now on. */
+  public void setClientDelayMicros(long delayMicros) {
+    clientDelayMicros = delayMicros;
+  }
+
+  public long getClientDelayMicros() {
+    return clientDelayMicros;
   }
 
   /** Drops what {@code from} sends to {@code to}, until a matching {@link #unblockLink}. */

@@ -20,26 +20,28 @@ import org.jspecify.annotations.Nullable;
  * A client's ordered connection to one coordinator. Partitions between servers do not affect it.
  */
 public final class SimConnection {
-  private static final long DELAY_MICROS = 150;
+  private static final long REFUSAL_DELAY_MICROS = 150;
   private static final Reply CLOSED =
       Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "the connection is closed");
 
   private record Endpoint(SimLoop loop, Node node, ClientSession session) {}
 
   private final Simulator simulator;
+  private final long delayMicros;
   private final Consumer<SimConnection> onClosed;
   private final Map<Long, Consumer<Reply>> pendingRequests = new LinkedHashMap<>();
   private @Nullable Endpoint endpoint;
   private long nextId = 1;
 
-  SimConnection(Simulator simulator, Consumer<SimConnection> onClosed) {
+  SimConnection(Simulator simulator, long delayMicros, Consumer<SimConnection> onClosed) {
+    this.delayMicros = delayMicros;
     this.simulator = simulator;
     this.onClosed = onClosed;
   }
 
   /** Returns a connection to an address at which nothing listens. */
   public static SimConnection createRefused(Simulator simulator) {
-    return new SimConnection(simulator, connection -> {});
+    return new SimConnection(simulator, REFUSAL_DELAY_MICROS, connection -> {});
   }
 
   public boolean isOpen() {
@@ -71,12 +73,12 @@ public final class SimConnection {
       receiver
           .loop()
           .scheduleMicros(
-              DELAY_MICROS, () -> receiver.session().handleRequest(requestId, txnRequest));
+              delayMicros, () -> receiver.session().handleRequest(requestId, txnRequest));
     } else {
       receiver
           .loop()
           .scheduleMicros(
-              DELAY_MICROS,
+              delayMicros,
               () ->
                   receiver
                       .node()
@@ -94,7 +96,7 @@ public final class SimConnection {
     if (receiver != null) {
       endpoint = null;
       onClosed.accept(this);
-      receiver.loop().scheduleMicros(DELAY_MICROS, receiver.session()::close);
+      receiver.loop().scheduleMicros(delayMicros, receiver.session()::close);
       pendingRequests.keySet().forEach(requestId -> deliverReply(requestId, CLOSED));
     }
   }
@@ -105,7 +107,7 @@ public final class SimConnection {
 
   private void deliverReply(long requestId, Reply reply) {
     simulator.scheduleMicros(
-        DELAY_MICROS,
+        delayMicros,
         () -> {
           Consumer<Reply> onReply = pendingRequests.remove(requestId);
           if (onReply != null) {

@@ -1,6 +1,7 @@
 package io.probekv.sim.command;
 
 import io.probekv.protocol.LockMode;
+import io.probekv.sim.contention.MixCommand;
 import io.probekv.sim.deadlock.ContentionCommand;
 import io.probekv.sim.deadlock.GrantPolicyCommand;
 import io.probekv.sim.deadlock.MeasureCommand;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Option;
     subcommands = {
       OracleCommand.class,
       ContentionCommand.class,
+      MixCommand.class,
       MeasureCommand.class,
       GrantPolicyCommand.class
     },
