@@ -44,6 +44,7 @@ final class ClientLoop implements Executor {
   private final RetryBudget retryBudget = new RetryBudget();
   private final UpgradeStatistics upgradeStatistics = new UpgradeStatistics(this::getNowMicros);
   private final ContendedKeys contendedKeys = new ContendedKeys();
+  private final ContendedKeys congestedKeys = new ContendedKeys();
   private final CallQueue callQueue = new CallQueue(this);
   private volatile RoutingTable routingTable;
   private long elapsedMs;
@@ -143,8 +144,9 @@ final class ClientLoop implements Executor {
     return routingTable;
   }
 
-  ContendedKeys getContendedKeys() {
-    return contendedKeys;
+  /** Shards refuse more keys to an attempt without a congested lock, so it has its own table. */
+  ContendedKeys getContendedKeys(boolean hasCongestedLock) {
+    return hasCongestedLock ? contendedKeys : congestedKeys;
   }
 
   CallQueue getCallQueue() {

@@ -27,12 +27,18 @@ final class DirectLocks {
   private List<DirectGrant> unreportedGrants = List.of();
   private long reportedAtMicros;
   private int stepCount = 1;
+  private boolean hasCongestedLock;
 
   DirectLocks(ClientLoop loop, AttemptIdentity attempt, String label) {
     this.loop = loop;
     this.attempt = attempt;
     this.label = label;
     reportedAtMicros = loop.getNowMicros();
+  }
+
+  /** Records that the attempt has passed admission, so that shards grant it congested keys. */
+  void recordCongestedLock() {
+    hasCongestedLock = true;
   }
 
   /**
@@ -50,11 +56,12 @@ final class DirectLocks {
         || nowMicros - reportedAtMicros > MAX_REPORT_INTERVAL_MICROS) {
       return false;
     }
+    ContendedKeys refusedKeys = loop.getContendedKeys(hasCongestedLock);
     ShardInfo shard = loop.getRoutingTable().getMap().findShard(keys.get(0).getSlot());
     for (Key key : keys) {
       if (key.getSlot() < shard.firstSlot()
           || key.getSlot() >= shard.endSlot()
-          || loop.getContendedKeys().contains(key, nowMicros)) {
+          || refusedKeys.contains(key, nowMicros)) {
         return false;
       }
     }
@@ -66,7 +73,8 @@ final class DirectLocks {
       return false;
     }
     leader.send(
-        new TxnRequest.TryLock(shard.id(), attempt, label, stepCount, read.exclusive(), keys),
+        new TxnRequest.TryLock(
+            shard.id(), attempt, label, stepCount, read.exclusive(), keys, hasCongestedLock),
         true,
         reply -> {
           if (reply instanceof TxnReply.Locked locked) {
@@ -77,7 +85,7 @@ final class DirectLocks {
           } else if (reply instanceof Reply.Failure failure && failure.age() != 0) {
             onResult.accept(failure);
           } else {
-            keys.forEach(key -> loop.getContendedKeys().add(key, loop.getNowMicros()));
+            keys.forEach(key -> refusedKeys.add(key, loop.getNowMicros()));
             onResult.accept(null);
           }
         });

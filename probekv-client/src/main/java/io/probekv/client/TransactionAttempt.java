@@ -423,6 +423,9 @@ final class TransactionAttempt implements ScanRecovery.Owner {
         if (values.attempt() != null) {
           directLocks = new DirectLocks(loop, values.attempt(), options.label());
         }
+        if (directLocks != null && values.hasCongestedLock()) {
+          directLocks.recordCongestedLock();
+        }
       }
       hasObservedValues |= openOnServer;
       pendingReads.remove(this);

@@ -20,6 +20,7 @@ public sealed interface TxnReply extends Reply {
    * @param kinds the values' kinds, for {@link #getKind}
    * @param ttlsMs one per value for {@link #getTtlMs}, or empty if none expires
    * @param attempt present after the first locking read, for {@link TxnRequest.TryLock}
+   * @param hasCongestedLock whether the attempt has locked a congested key, for the same request
    */
   @Tag(2)
   record Values(
@@ -28,9 +29,20 @@ public sealed interface TxnReply extends Reply {
       boolean hasUncommitted,
       byte[] kinds,
       long[] ttlsMs,
-      @Nullable AttemptIdentity attempt)
+      @Nullable AttemptIdentity attempt,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean hasCongestedLock)
       implements TxnReply {
     public static final long[] NO_TTLS = new long[0];
+
+    public Values(
+        List<byte @Nullable []> values,
+        int leaderId,
+        boolean hasUncommitted,
+        byte[] kinds,
+        long[] ttlsMs,
+        @Nullable AttemptIdentity attempt) {
+      this(values, leaderId, hasUncommitted, kinds, ttlsMs, attempt, false);
+    }
 
     public Values(
         List<byte @Nullable []> values, int leaderId, boolean hasUncommitted, byte[] kinds) {

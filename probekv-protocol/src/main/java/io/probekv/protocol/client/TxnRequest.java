@@ -59,6 +59,7 @@ public sealed interface TxnRequest extends Request {
    * the attempt back and retry.
    *
    * @param stepCount the attempt's lock requests so far, with this one; a hint for load control
+   * @param hasCongestedLock whether a reply has said so. Otherwise a congested key is refused.
    */
   @Tag(7)
   record TryLock(
@@ -67,9 +68,20 @@ public sealed interface TxnRequest extends Request {
       String label,
       int stepCount,
       boolean exclusive,
-      List<Key> keys)
+      List<Key> keys,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean hasCongestedLock)
       implements TxnRequest {
     public static final int MAX_KEY_COUNT = 8;
+
+    public TryLock(
+        int shardId,
+        AttemptIdentity attempt,
+        String label,
+        int stepCount,
+        boolean exclusive,
+        List<Key> keys) {
+      this(shardId, attempt, label, stepCount, exclusive, keys, false);
+    }
   }
 
   /**

@@ -4,7 +4,9 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.stripe.StripedKey;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ public sealed interface CoordinatorMessage extends PeerMessage
    * @param hasDependencies whether the transaction has read a write that is still undecided
    * @param kinds the values' kinds, for {@link ValueKind#decodeKind}
    * @param ttlsMs the values' remaining lifetimes, or empty if none expires
+   * @param hasCongestedKey whether a transaction needs a permit to start on one of the keys
    */
   @Tag(81)
   record Granted(
@@ -62,7 +65,8 @@ public sealed interface CoordinatorMessage extends PeerMessage
       int queueingDelayMicros,
       List<byte @Nullable []> values,
       byte[] kinds,
-      long[] ttlsMs)
+      long[] ttlsMs,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean hasCongestedKey)
       implements LockResponse {}
 
   /** Answers a prepare or its cancellation. */

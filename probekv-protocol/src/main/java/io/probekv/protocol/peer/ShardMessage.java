@@ -82,6 +82,8 @@ public sealed interface ShardMessage extends PeerMessage
    *
    * @param remainingMs the time until the transaction's deadline, or 0 without one
    * @param first whether the transaction holds no lock yet, so admission control may refuse it
+   * @param hasCongestedLock whether the transaction has locked a congested key, and so needs no
+   *     further permit
    */
   record LockOptions(
       @Fixed long age,
@@ -89,7 +91,8 @@ public sealed interface ShardMessage extends PeerMessage
       int timeoutMs,
       int remainingMs,
       boolean first,
-      @Nullable ProbeAttachment probes) {}
+      @Nullable ProbeAttachment probes,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean hasCongestedLock) {}
 
   /**
    * Locks and reads {@code keys}.

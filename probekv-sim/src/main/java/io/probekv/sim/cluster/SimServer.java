@@ -202,7 +202,9 @@ public final class SimServer {
    * Opens a client connection to the coordinator of loop {@code loopIndex} modulo the loop count.
    */
   public SimConnection openConnection(int loopIndex) {
-    SimConnection connection = new SimConnection(network.getSimulator(), network.getClientDelayMicros(), connections::remove);
+    SimConnection connection =
+        new SimConnection(
+            network.getSimulator(), network.getClientDelayMicros(), connections::remove);
     if (isRunning()) {
       connections.add(connection);
       connection.attachNode(getProcess().getLoop(loopIndex % nodes.size()), getNode(loopIndex));

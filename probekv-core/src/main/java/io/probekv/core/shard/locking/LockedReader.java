@@ -52,7 +52,8 @@ public final class LockedReader {
               context.loop.getQueueingDelayMicros(),
               values,
               attributes.getKinds(),
-              attributes.getTtlsMs());
+              attributes.getTtlsMs(),
+              locks.getAdmission().isFirstCongestedCall(acquire));
       if (acquire.confirmsLeadership()) {
         context.replica.confirmLeadership(() -> environment.sendResponse(granted));
       } else {

@@ -91,7 +91,8 @@ public abstract class CoordinatorOperation extends PendingRequest {
         transaction.getLockTimeoutMs(),
         timeoutMs == 0 ? 0 : (int) Math.max(1, timeoutMs - transaction.getElapsedMs()),
         first,
-        probes);
+        probes,
+        locks.hasCongestedLock());
   }
 
   /** Takes a response that is neither a redirect nor an unhandled rejection. */

@@ -184,6 +184,7 @@ abstract class KeyRead extends CoordinatorOperation {
             locks.hasDependencies(),
             kinds,
             ttlsMs,
-            transaction.takeIdentity());
+            transaction.takeIdentity(),
+            locks.hasCongestedLock());
   }
 }

@@ -148,6 +148,7 @@ public final class LockingRead extends KeyRead {
     CoordinatorMessage.Granted granted = (CoordinatorMessage.Granted) response;
     context.links().observeShardClock(granted.timestamp());
     locks.recordDependencies(granted.hasDependencies());
+    locks.recordCongestion(granted.hasCongestedKey());
     Reply.Failure loss = transaction.recordLockToken(call.getShardId(), granted.lockToken());
     if (loss != null) {
       transaction.abort(loss);

@@ -30,6 +30,7 @@ public final class HeldLocks {
   private boolean hasStripedKey;
   private Map<Key, GatheredCounter> gatheredCounters = Map.of();
   private boolean hasDependencies;
+  private boolean hasCongestedLock;
 
   /**
    * Whether it has direct locks, which read writes up to its age, and that age came from a
@@ -65,6 +66,15 @@ public final class HeldLocks {
 
   public void recordDependencies(boolean grantHasDependencies) {
     hasDependencies |= grantHasDependencies;
+  }
+
+  /** Returns whether it has locked a congested key, and so has passed admission. */
+  public boolean hasCongestedLock() {
+    return hasCongestedLock;
+  }
+
+  public void recordCongestion(boolean grantHasCongestedKey) {
+    hasCongestedLock |= grantHasCongestedKey;
   }
 
   public void recordDirectGrant(DirectGrant grant, boolean isAgeAheadOfClock) {
