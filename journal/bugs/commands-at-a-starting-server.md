@@ -12,7 +12,17 @@ before that turn, or that arrived in it, had its 1.6 s in addition.
 **Limit.** The error still arrives only after the turn. A process that gets no CPU for 2 s cannot answer within 2 s.
 
 **Open.** A model tester got the reply to a `TXN.EXEC` with `TIMEOUT 50` after 0.9 s, from a server that opened 192 replicas on one CPU. The reply was true.
-No fix was built. Failing the command at once, like a plain one, would not help a command that arrives during the turn, and in one run a later turn was as long.
-`checks/bugs/resp/exec-timeout-at-starting-server.py` is an expected failure.
+Failing the command at once, like a plain one, would not help a command that arrives during the turn, and in one run a later turn was as long.
+
+The first guess, that the replicas' disk reads fill the turn, was wrong: 12 replicas took as long as 192. The time went into loading and linking classes.
+So a server now commits one transaction on an in-memory cluster before it listens. On one CPU of a busy machine:
+
+| Before listening | It takes | The start turn, 12 and 192 replicas | The slowest reply, 12 and 192 replicas |
+|---|---|---|---|
+| Nothing | | 408 and 239 ms | 829 and 782 ms |
+| One isolated node, on a busier machine | Not timed | Not timed | 204 to 426 and 440 to 759 ms, in four runs each |
+| **Three nodes and one commit** | 0.8 to 0.9 s | 22 and 73 ms | 86 and 187 ms, in one run each |
+
+The turn still grows with the number of replicas, so `checks/bugs/resp/exec-timeout-at-starting-server.py` stays an expected failure.
 
 **Tests.** `StartingServerTest`.

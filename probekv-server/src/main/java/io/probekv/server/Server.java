@@ -118,6 +118,7 @@ public final class Server {
 
   /** Listens, waits until the server is a member of a cluster, and starts its replicas. */
   public void start() throws IOException {
+    WarmUp.loadNodeClasses();
     network.authenticator().watchFiles(httpGroup);
     if (settings.blockedPeersFile() != null) {
       network.blockedPeers().watchFile(settings.blockedPeersFile(), acceptorGroup);

@@ -37,6 +37,14 @@ public final class WarmUp {
   private final AtomicBoolean isDecided = new AtomicBoolean();
 
   /**
+   * Loads and links the classes that a node needs to start and commit. Otherwise its loop would do
+   * that in turns of up to a second, in which no request's timeout fires. Call it before listening.
+   */
+  public static void loadNodeClasses() {
+    runTask(() -> WarmUpCluster.runTransactions(/* commitCount= */ 1, TIMEOUT_MS));
+  }
+
+  /**
    * Starts the warm-up, once a server, if {@code node} becomes busy within 10 s and before it leads
    * a shard. Runs on {@code loop}.
    */
@@ -56,7 +64,7 @@ public final class WarmUp {
             scheduleCheck(loop, host, remainingCheckCount - 1);
           } else if (!isDecided.getAndSet(true)
               && host.getShards().stream().noneMatch(Shard::isLeader)) {
-            Thread thread = new Thread(WarmUp::runCluster, "warm-up");
+            Thread thread = new Thread(() -> runTask(WarmUp::runCluster), "warm-up");
             thread.setDaemon(true);
             thread.start();
           }
@@ -67,14 +75,22 @@ public final class WarmUp {
     return host.getShards().stream().mapToLong(shard -> shard.getStats().commitCount()).sum();
   }
 
-  private static void runCluster() {
+  private static void runCluster() throws ExecutionException, InterruptedException {
+    Thread.sleep(START_DELAY_MS);
+    LOG.info("Warming up on three in-memory nodes");
+    boolean isComplete = WarmUpCluster.runTransactions(COMMIT_COUNT, TIMEOUT_MS);
+    LOG.info(
+        "The warm-up {}",
+        isComplete ? "is complete" : "reached its timeout of " + TIMEOUT_MS + " ms");
+  }
+
+  private interface Task {
+    void run() throws ExecutionException, InterruptedException;
+  }
+
+  private static void runTask(Task task) {
     try {
-      Thread.sleep(START_DELAY_MS);
-      LOG.info("Warming up on three in-memory nodes");
-      boolean isComplete = WarmUpCluster.runTransactions(COMMIT_COUNT, TIMEOUT_MS);
-      LOG.info(
-          "The warm-up {}",
-          isComplete ? "is complete" : "reached its timeout of " + TIMEOUT_MS + " ms");
+      task.run();
     } catch (ExecutionException | RuntimeException e) {
       LOG.warn("The warm-up failed; the server continues without it", e);
     } catch (InterruptedException e) {

@@ -103,6 +103,7 @@ final class WarmUpCluster {
                 newMap -> {}));
     loop.attachReceiver(node::handleMessage);
     loop.attachPrefetcher(node.getShardHost()::prefetchKeys);
+    node.getReplicaHost().disableElectionLog();
     node.start();
     new WarmUpClient(loop, node.getCoordinator(), onCommitted).startTransactions();
   }

@@ -26,6 +26,7 @@ public final class HostContext {
   public final ReplicaListener listener;
   public final RoundTripBaselines roundTripBaselines = new RoundTripBaselines();
   public final FollowerRanking followerRanking = new FollowerRanking();
+  public boolean logsElections = true;
 
   private BooleanSupplier allowsDeferredFollowers = () -> true;
   private @Nullable IntFunction<CopyEditor> copyEditorFactory;

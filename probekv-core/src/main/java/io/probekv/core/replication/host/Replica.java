@@ -427,8 +427,13 @@ final class Replica
 
   @Override
   public void becomeLeader() {
-    LOGGER.info(
-        "Server {} leads group {} in term {}", context.serverId, groupId, hardStateStore.getTerm());
+    if (context.logsElections) {
+      LOGGER.info(
+          "Server {} leads group {} in term {}",
+          context.serverId,
+          groupId,
+          hardStateStore.getTerm());
+    }
     catchUpStreams.closeStreams();
     leaderTracker.setLeaderId(context.serverId);
     leader =

@@ -83,6 +83,11 @@ public final class ReplicaHost {
     context.setCopyEditorFactory(factory);
   }
 
+  /** Keeps the elections of an in-memory cluster out of the server's log. */
+  public void disableElectionLog() {
+    context.logsElections = false;
+  }
+
   /** Opens the replicas found on disk. */
   public void start() {
     table.openStoredReplicas();
