@@ -21,7 +21,7 @@ So a server now commits one transaction on an in-memory cluster before it listen
 |---|---|---|---|
 | Nothing | | 408 and 239 ms | 829 and 782 ms |
 | One isolated node, on a busier machine | Not timed | Not timed | 204 to 426 and 440 to 759 ms, in four runs each |
-| **Three nodes and one commit** | 0.8 to 0.9 s | 22 and 73 ms | 86 and 187 ms, in one run each |
+| **Three nodes and one commit** | 0.8 to 0.9 s | 22 and 73 ms | 86 and 306 ms; 187 and 440 ms |
 
 The turn still grows with the number of replicas, so `checks/bugs/resp/exec-timeout-at-starting-server.py` stays an expected failure.
 
