@@ -98,6 +98,10 @@ their only loop. Their steal time was about 20%, and eleven machines with over 2
 leaderships still rose from 5 to 10, so the balancer had stopped helping just where it was needed. No profile was taken. Whether the
 placement work saturated them, or the three shared a hot shard, is therefore a guess; the first fits the 7,000 to 10,000 placement messages a second.
 
+The samples show a state that sustains itself. For minutes, servers 398 and 400 made 3 to 7 turns in 30 s, against about 45,000 elsewhere, with a third of a core in the collector. Server 400 stayed
+so while it led no shard, and server 399 entered that state later. The loops got no more CPU time than others, about a third of a core. So one turn reads all of a backlog, no timer or election runs
+meanwhile, and whatever is repeated for lack of an answer becomes the next backlog. By reading, each repeated report is answered with all missing deltas or the whole map.
+
 A locking read of a striped counter needs every stripe, so one stalled server stops the settlements of all such counters, and their checkouts queue behind them.
 That is the likely path from 0.75% of the servers to 4% of the payments. No wait graph was captured. The detector's messages rose from
 0.05 to 2.3 a payment meanwhile.
