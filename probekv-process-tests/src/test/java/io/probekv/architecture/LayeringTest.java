@@ -39,7 +39,7 @@ final class LayeringTest {
           Map.entry("flow", Set.of("collection")),
           Map.entry("stripe", Set.of("collection", "runtime", "storage")),
           Map.entry("legacy", Set.of("expiry", "replication", "shard", "storage")),
-          Map.entry("lock", Set.of("runtime")),
+          Map.entry("lock", Set.of("collection", "runtime")),
           Map.entry("deadlock", Set.of("flow", "lock", "runtime")),
           Map.entry("replication", Set.of("flow", "runtime", "storage")),
           Map.entry("placement", Set.of("replication", "runtime", "storage")),

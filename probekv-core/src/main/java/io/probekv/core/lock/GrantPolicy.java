@@ -48,7 +48,7 @@ final class GrantPolicy {
 
   /** Ends the waits that can end now. */
   void grantWaiters(Lock lock) {
-    boolean isHandover = lock.firstHold == null;
+    boolean isHandover = !lock.isHeld();
     if (isHandover) {
       handOverLock(lock);
     }
@@ -56,16 +56,13 @@ final class GrantPolicy {
     // An undecided add waits for a free lock. A debit for each credit that commits would keep the
     // lock from ever being free, and then no debit could be declined.
     while (head != null
-        && (head.isUpgrade() || lock.isCompatible(head.mode, null))
+        && (head.isUpgrade() || lock.isCompatible(head.mode))
         && ((isHandover || head.isUpgrade() || !head.hasInheritedAge())
             ? scheduler.tryEndWait(head)
             : tryEndWaitByBypass(head))) {
       head = lock.getHead();
     }
-    if (isHandover
-        && lock.firstHold != null
-        && lock.firstHold.mode != LockMode.ADD
-        && !lock.requireQueue().window.isStarted()) {
+    if (isHandover && !lock.isCompatible(LockMode.ADD) && !lock.requireQueue().window.isStarted()) {
       // Whichever rule has granted a reader, it blocks the adds from now on.
       lock.requireQueue().window.restart(loop.getMonotonicMs());
     }
@@ -84,14 +81,14 @@ final class GrantPolicy {
   }
 
   /** Takes a hold that is about to be released. */
-  void recordRelease(Hold hold) {
-    Waiter head = hold.mode == LockMode.SHARED ? hold.lock.getHead() : null;
+  void recordRelease(Lock lock, Hold hold) {
+    Waiter head = hold.mode() == LockMode.SHARED ? lock.getHead() : null;
     HeadState state = head == null ? null : head.headState;
-    if (state != null && hold.serial <= state.sinceSerial) {
+    if (state != null && hold.serial() <= state.sinceSerial) {
       if (state.releasedAges.isEmpty()) {
         state.releasedAges = new HashSet<>();
       }
-      state.releasedAges.add(hold.owner.getAge());
+      state.releasedAges.add(hold.owner().getAge());
     }
   }
 
@@ -159,8 +156,8 @@ final class GrantPolicy {
   }
 
   private boolean isOpenToAdds(Lock lock) {
-    return lock.firstHold != null
-        && lock.firstHold.mode == LockMode.ADD
+    return lock.isHeld()
+        && lock.isCompatible(LockMode.ADD)
         && !Objects.requireNonNull(lock.getHead()).isAdd()
         && lock.requireQueue().window.isOpen(loop.getMonotonicMs());
   }
@@ -192,20 +189,20 @@ final class GrantPolicy {
   /** Convoys: compatible requests pass a head that waits for a stalled holder anyway. */
   boolean isConvoy(Lock lock) {
     Waiter head = lock.getHead();
-    Hold oldestHold = lock.firstHold;
+    Hold oldestHold = lock.findFirstHold();
     return head != null
         && !head.isUpgrade()
         && oldestHold != null
-        && (oldestHold.mode == LockMode.ADD
-            || (oldestHold.mode == LockMode.SHARED
+        && (oldestHold.mode() == LockMode.ADD
+            || (oldestHold.mode() == LockMode.SHARED
                 && lock.requireQueue().getExclusiveCount() <= MAX_PASSED_WRITERS))
-        && oldestHold.serial <= getState(head).sinceSerial
+        && oldestHold.serial() <= getState(head).sinceSerial
         && loop.getMonotonicMs() - getState(head).sinceMs >= LockTable.CONVOY_DELAY_MS;
   }
 
   void grantConvoy(Lock lock) {
     for (Waiter waiter :
-        lock.listWaiters(next -> lock.isCompatible(next.mode, null), Integer.MAX_VALUE)) {
+        lock.listWaiters(next -> lock.isCompatible(next.mode), Integer.MAX_VALUE)) {
       // A grant earlier in this loop ends or upgrades the same owner's other waiters.
       if (!waiter.isUpgrade()) {
         scheduler.tryEndWait(waiter);
@@ -230,15 +227,12 @@ final class GrantPolicy {
 
   private boolean tryAdmitToGeneration(Waiter waiter) {
     Waiter head = Objects.requireNonNull(waiter.lock.getHead());
-    Hold oldestHold = Objects.requireNonNull(waiter.lock.firstHold);
-    if (oldestHold.owner == head.owner) {
-      oldestHold = Objects.requireNonNull(oldestHold.next);
-    }
+    Hold oldestHold = Objects.requireNonNull(waiter.lock.findFirstHoldOfOther(head.owner));
     HeadState state = getState(head);
-    if (oldestHold.serial > state.sinceSerial && state.secondGenerationSerial == 0) {
+    if (oldestHold.serial() > state.sinceSerial && state.secondGenerationSerial == 0) {
       state.secondGenerationSerial = scheduler.lastSerial;
     }
-    return (oldestHold.serial <= Math.max(state.sinceSerial, state.secondGenerationSerial)
+    return (oldestHold.serial() <= Math.max(state.sinceSerial, state.secondGenerationSerial)
             && !state.releasedAges.contains(waiter.owner.getAge()))
         || waiter.lock.getWaiters().stream()
             .noneMatch(

@@ -1,7 +1,10 @@
 package io.probekv.core.lock;
 
+import static io.probekv.core.collection.RecordPool.NONE;
+
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.KeyView;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.InheritedAge;
@@ -10,8 +13,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,8 @@ final class GrantScheduler {
   /** A visit of all contended locks is repeated a millisecond later for each this many. */
   private static final int LOCKS_PER_VISIT_DELAY_MS = 100;
 
-  final Map<Key, Lock> locks = new HashMap<>();
+  final LockSlots slots = new LockSlots();
+  final HoldSlots holds = slots.holds;
   final Set<Lock> contendedLocks = new LinkedHashSet<>();
   final Map<TxnId, LockOwner> waitingOwners = new HashMap<>();
   Consumer<LockOwner> handoverListener = owner -> {};
@@ -49,11 +51,8 @@ final class GrantScheduler {
       cancelled.forEach(this::removeWaiter);
     }
     // An owner's holds are linked newest first.
-    for (Hold hold = owner.firstHold;
-        hold != null && hold.serial > serial;
-        hold = owner.firstHold) {
-      owner.firstHold = hold.nextOfOwner;
-      releaseHold(hold);
+    while (owner.hasHolds() && holds.getSerial(owner.firstHoldId) > serial) {
+      releaseHold(owner.firstHoldId, owner);
     }
     if (cancelled != null) {
       cancelled.forEach(waiter -> grantWaiters(waiter.lock));
@@ -61,10 +60,15 @@ final class GrantScheduler {
   }
 
   void releaseLock(LockOwner owner, Key key) {
-    Hold hold = owner.unlinkHold(key);
-    if (hold != null) {
-      releaseHold(hold);
+    int holdId = holds.findHold(slots.findSlot(key), owner);
+    if (holdId != NONE) {
+      releaseHold(holdId, owner);
     }
+  }
+
+  @Nullable Lock findLock(KeyView key) {
+    int lockId = slots.findSlot(key);
+    return lockId == NONE ? null : slots.inflateSlot(lockId);
   }
 
   long getMinVisitIntervalMs() {
@@ -146,71 +150,89 @@ final class GrantScheduler {
         .forEach(waiter -> inheritAge(waiter, InheritedAge.NONE));
   }
 
-  private void releaseHold(Hold hold) {
+  private void releaseHold(int holdId, LockOwner owner) {
     loop.recordKeyWork(1);
-    Lock lock = hold.lock;
-    policy.recordRelease(hold);
-    lock.removeHold(hold);
-    if (lock.queue != null && lock.firstHold == null) {
-      lock.queue.recordHandover(loop.getMonotonicMicros());
-      lock.queue.lastFreeSerial = lastSerial;
+    int lockId = holds.getLockId(holdId);
+    Lock contended = slots.findContended(lockId);
+    if (contended == null) {
+      holds.removeHold(holdId, owner);
+      removeIfUnused(lockId);
+      return;
     }
-    grantWaiters(lock);
+    policy.recordRelease(contended, holds.copyHold(holdId));
+    holds.removeHold(holdId, owner);
+    if (!contended.isHeld()) {
+      contended.requireQueue().recordHandover(loop.getMonotonicMicros());
+      contended.requireQueue().lastFreeSerial = lastSerial;
+    }
+    grantWaiters(contended);
   }
 
   AcquireResult requestLock(
       LockOwner owner,
       int waitId,
-      Key key,
+      KeyView key,
       LockMode requestedMode,
       long delta,
       long floor,
       boolean requiresFreeLock) {
     loop.recordKeyWork(1);
-    Lock lock = locks.computeIfAbsent(key, Lock::new);
-    Hold hold = lock.findHold(owner);
-    if (hold != null && hold.coversMode(requestedMode)) {
+    int lockId = slots.findOrAddSlot(key);
+    int holdId = holds.findHold(lockId, owner);
+    boolean isUpgrade = holdId != NONE;
+    if (isUpgrade && holds.coversMode(holdId, requestedMode)) {
       return AcquireResult.GRANTED;
     }
-    LockMode mode = hold == null ? requestedMode : LockMode.EXCLUSIVE;
-    boolean awaitsFreeLock = requiresFreeLock && hold == null && lock.firstHold != null;
-    if (!awaitsFreeLock && (hold != null || lock.queue == null || policy.allowsJoin(lock, owner))) {
-      mode = applyEscrow(lock, mode, delta, floor);
+    Lock contended = slots.findContended(lockId);
+    LockMode mode = isUpgrade ? LockMode.EXCLUSIVE : requestedMode;
+    boolean awaitsFreeLock = requiresFreeLock && !isUpgrade && holds.getHoldCount(lockId) > 0;
+    if (!awaitsFreeLock
+        && (isUpgrade || contended == null || policy.allowsJoin(contended, owner))) {
+      mode = applyEscrow(lockId, key, mode, delta, floor);
       if (mode == null) {
-        removeIfUnused(lock);
+        removeIfUnused(lockId);
         return AcquireResult.CONDITION_FAILED;
       }
-      if (lock.isCompatible(mode, hold)) {
-        if (hold == null) {
-          lock.addHold(owner, ++lastSerial, mode, delta, floor);
-        } else {
-          lock.upgradeHold(hold);
+      if (holds.isCompatible(lockId, mode, holdId)) {
+        grantHold(lockId, owner, holdId, mode, delta, floor);
+        if (contended != null) {
+          reportHandover(contended, owner);
         }
-        reportHandover(lock, owner);
         return AcquireResult.GRANTED;
       }
     }
+    Lock lock = slots.inflateSlot(lockId);
     Waiter waiter =
         new Waiter(owner, lock, waitId, ++lastSerial, loop.getMonotonicMs(), requestedMode);
     waiter.mode = mode;
     waiter.delta = delta;
     waiter.floor = floor;
     waiter.awaitsFreeLock = awaitsFreeLock;
-    waiter.tier = hold == null ? QueueTier.NORMAL : QueueTier.UPGRADE;
+    waiter.tier = isUpgrade ? QueueTier.UPGRADE : QueueTier.NORMAL;
     enqueueWaiter(waiter);
     return AcquireResult.QUEUED;
   }
 
+  /** Upgrades {@code ownHoldId}, or adds a hold if that is {@code NONE}. It checks nothing. */
+  void grantHold(
+      int lockId, LockOwner owner, int ownHoldId, LockMode mode, long delta, long floor) {
+    if (ownHoldId == NONE) {
+      holds.addHold(lockId, owner, ++lastSerial, mode, delta, floor);
+    } else {
+      holds.upgradeHold(ownHoldId);
+    }
+  }
+
   /** Returns the mode that a request needs at this moment, or null if it is an add that fails. */
-  @Nullable LockMode applyEscrow(Lock lock, LockMode mode, long delta, long floor) {
-    if (mode != LockMode.ADD || !lock.isCompatible(mode, null)) {
+  @Nullable LockMode applyEscrow(int lockId, KeyView key, LockMode mode, long delta, long floor) {
+    if (mode != LockMode.ADD || !holds.isCompatible(lockId, mode, NONE)) {
       return mode;
     }
-    OptionalLong committedValue = listener.readCounter(lock.key);
-    if (committedValue.isEmpty()) {
+    long committedValue = listener.readCounter(key);
+    if (committedValue == LockTable.NO_COUNTER) {
       return LockMode.EXCLUSIVE;
     }
-    return switch (lock.getEscrow().evaluateAdd(committedValue.getAsLong(), delta, floor)) {
+    return switch (holds.escrow.evaluateAdd(lockId, committedValue, delta, floor)) {
       case SAFE -> LockMode.ADD;
       case UNDECIDED -> LockMode.EXCLUSIVE;
       case FAILS -> null;
@@ -218,7 +240,7 @@ final class GrantScheduler {
   }
 
   boolean hasCounter(Lock lock) {
-    return listener.readCounter(lock.key).isPresent();
+    return listener.readCounter(lock.key) != LockTable.NO_COUNTER;
   }
 
   private void enqueueWaiter(Waiter waiter) {
@@ -253,7 +275,7 @@ final class GrantScheduler {
         contendedLocks.remove(lock);
       }
     }
-    removeIfUnused(lock);
+    removeIfUnused(lock.id);
     for (EndedWait ended = endedWaits.poll(); ended != null; ended = endedWaits.poll()) {
       Waiter waiter = ended.waiter();
       if (ended.result() == AcquireResult.GRANTED) {
@@ -270,37 +292,38 @@ final class GrantScheduler {
       return false;
     }
     LockMode mode =
-        applyEscrow(lock, waiter.isAdd() ? LockMode.ADD : waiter.mode, waiter.delta, waiter.floor);
+        applyEscrow(
+            lock.id,
+            lock.key,
+            waiter.isAdd() ? LockMode.ADD : waiter.mode,
+            waiter.delta,
+            waiter.floor);
     if (mode == null) {
       endWait(waiter, AcquireResult.CONDITION_FAILED);
       return true;
     }
-    Hold hold = waiter.isUpgrade() ? lock.findHold(waiter.owner) : null;
-    if (!lock.isCompatible(mode, hold)) {
+    int holdId = waiter.isUpgrade() ? holds.findHold(lock.id, waiter.owner) : NONE;
+    if (!holds.isCompatible(lock.id, mode, holdId)) {
       if (mode == LockMode.EXCLUSIVE) {
         waiter.mode = mode;
       }
       return false;
     }
     endWait(waiter, AcquireResult.GRANTED);
-    if (hold == null) {
-      lock.addHold(waiter.owner, ++lastSerial, mode, waiter.delta, waiter.floor);
-    } else {
-      lock.upgradeHold(hold);
-    }
+    grantHold(lock.id, waiter.owner, holdId, mode, waiter.delta, waiter.floor);
     if (lock.findWaiter(waiter.owner) != null) {
-      upgradeOtherWaiters(Objects.requireNonNull(lock.findHold(waiter.owner)));
+      upgradeOtherWaiters(lock, waiter.owner);
     }
     return true;
   }
 
   /** A new holder's other requests for the key must not stay behind waiters that it now blocks. */
-  private void upgradeOtherWaiters(Hold hold) {
-    for (Waiter other :
-        hold.lock.listWaiters(next -> next.owner == hold.owner, Integer.MAX_VALUE)) {
-      hold.lock.requireQueue().changeTier(other, QueueTier.UPGRADE);
+  private void upgradeOtherWaiters(Lock lock, LockOwner holder) {
+    int holdId = holds.findHold(lock.id, holder);
+    for (Waiter other : lock.listWaiters(next -> next.owner == holder, Integer.MAX_VALUE)) {
+      lock.requireQueue().changeTier(other, QueueTier.UPGRADE);
       other.awaitsFreeLock = false;
-      if (hold.coversMode(other.mode)) {
+      if (holds.coversMode(holdId, other.mode)) {
         endWait(other, AcquireResult.GRANTED);
       } else {
         other.mode = LockMode.EXCLUSIVE;
@@ -321,9 +344,9 @@ final class GrantScheduler {
     }
   }
 
-  private void removeIfUnused(Lock lock) {
-    if (lock.firstHold == null && lock.queue == null) {
-      locks.remove(lock.key);
+  private void removeIfUnused(int lockId) {
+    if (lockId != NONE && holds.getHoldCount(lockId) == 0 && slots.findContended(lockId) == null) {
+      slots.removeSlot(lockId);
     }
   }
 }

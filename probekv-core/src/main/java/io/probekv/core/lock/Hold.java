@@ -1,33 +1,9 @@
 package io.probekv.core.lock;
 
 import io.probekv.protocol.LockMode;
-import org.jspecify.annotations.Nullable;
 
-/** One owner's grant on one lock. Its mode can only rise, to {@code EXCLUSIVE}. */
-public final class Hold {
-  final LockOwner owner;
-  final Lock lock;
-  final long serial;
-  LockMode mode;
-  // The pending add; meaningful only in ADD mode.
-  long delta;
-  long floor;
-  @Nullable Hold previous;
-  @Nullable Hold next;
-  @Nullable Hold nextOfOwner;
-
-  Hold(LockOwner owner, Lock lock, long serial, LockMode mode) {
-    this.owner = owner;
-    this.lock = lock;
-    this.serial = serial;
-    this.mode = mode;
-  }
-
-  /** A second add is not covered by an ADD hold, because escrow has checked only the first. */
-  boolean coversMode(LockMode requested) {
-    return mode == LockMode.EXCLUSIVE || (mode == LockMode.SHARED && requested == LockMode.SHARED);
-  }
-
+/** A copy of one owner's grant on one lock. It does not follow a later upgrade or release. */
+public record Hold(LockOwner owner, long serial, LockMode mode, long delta) {
   public LockOwner getOwner() {
     return owner;
   }

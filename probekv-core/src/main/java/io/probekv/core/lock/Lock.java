@@ -1,21 +1,23 @@
 package io.probekv.core.lock;
 
+import static io.probekv.core.collection.RecordPool.NONE;
+
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The holders and waiters of one key. It exists only while it has either. */
+/**
+ * The waiters of one key, and a view of its holders. An uncontended lock is only a slot of {@link
+ * LockSlots}. Once the key has neither holders nor waiters, this object stays free for good.
+ */
 public final class Lock {
   /**
    * Names a lock in the wait-for graph. It is constant for as long as the lock has waiters or
@@ -27,22 +29,16 @@ public final class Lock {
 
   private static final int MAX_FEW_HOLDERS = 8;
 
-  /** A longer search for an owner's hold or waiter builds an index. */
+  /** A longer search for an owner's waiter builds an index. */
   private static final int MAX_SEARCH_LENGTH = 16;
 
   final Key key;
-  // Holds are linked in grant order.
-  @Nullable Hold firstHold;
-  private @Nullable Hold lastHold;
-  private @Nullable Map<LockOwner, Hold> holdsByOwner;
-  private int holdCount;
-  private int sharedCount;
-  private int addCount;
 
-  /** The sum of its holders' hashes. Locks with the same holders have the same sum. */
-  private long holderHash;
+  private final HoldSlots holds;
 
-  private @Nullable Escrow escrow;
+  /** The id of its slot, or {@code NONE} after the removal of that. */
+  int id;
+
   @Nullable WaitQueue queue;
 
   /** Its entries in the {@link IntentTable}, or null without any. */
@@ -50,7 +46,9 @@ public final class Lock {
 
   private @Nullable Vertex vertex;
 
-  Lock(Key key) {
+  Lock(HoldSlots holds, int id, Key key) {
+    this.holds = holds;
+    this.id = id;
     this.key = key;
   }
 
@@ -59,12 +57,28 @@ public final class Lock {
   }
 
   public int getHoldCount() {
-    return holdCount;
+    return holds.getHoldCount(id);
+  }
+
+  boolean isHeld() {
+    return getHoldCount() > 0;
+  }
+
+  /** Returns the oldest hold, or null. */
+  public @Nullable Hold findFirstHold() {
+    return copyHold(holds.getFirstHold(id));
+  }
+
+  /** Returns the oldest hold of another owner than {@code owner}, or null. */
+  @Nullable Hold findFirstHoldOfOther(LockOwner owner) {
+    int holdId = holds.getFirstHold(id);
+    return copyHold(
+        holdId != NONE && holds.getOwner(holdId) == owner ? holds.getNext(holdId) : holdId);
   }
 
   /** Returns whether it has too many holders to contact each for every waiter. */
   public boolean hasManyHolders() {
-    return holdCount > MAX_FEW_HOLDERS;
+    return getHoldCount() > MAX_FEW_HOLDERS;
   }
 
   /**
@@ -72,9 +86,9 @@ public final class Lock {
    * lock in order to write.
    */
   public boolean hasBlockedWideReader(LockOwner writer) {
-    Hold hold = sharedCount == 0 ? null : firstHold;
-    for (int i = 0; i < MAX_FEW_HOLDERS && hold != null; i++, hold = hold.next) {
-      LockOwner reader = hold.owner;
+    int holdId = holds.hasReaders(id) ? holds.getFirstHold(id) : NONE;
+    for (int i = 0; i < MAX_FEW_HOLDERS && holdId != NONE; i++, holdId = holds.getNext(holdId)) {
+      LockOwner reader = holds.getOwner(holdId);
       Waiter waiter = reader.firstWaiter;
       if (reader != writer && waiter != null && waiter.mode != LockMode.SHARED && reader.isWide()) {
         return true;
@@ -85,7 +99,7 @@ public final class Lock {
 
   /** Returns whether it has a hold whose serial is at most {@code serial}. */
   public boolean isHeldSince(long serial) {
-    return firstHold != null && firstHold.serial <= serial;
+    return isHeld() && holds.getSerial(holds.getFirstHold(id)) <= serial;
   }
 
   /** The lock must have waiters or intents. */
@@ -123,11 +137,11 @@ public final class Lock {
 
   /** Returns a copy of the holds, in grant order. */
   public List<Hold> listHolds() {
-    List<Hold> holds = new ArrayList<>(holdCount);
-    for (Hold hold = firstHold; hold != null; hold = hold.next) {
-      holds.add(hold);
+    List<Hold> copies = new ArrayList<>(getHoldCount());
+    for (int holdId = holds.getFirstHold(id); holdId != NONE; holdId = holds.getNext(holdId)) {
+      copies.add(holds.copyHold(holdId));
     }
-    return holds;
+    return copies;
   }
 
   /** Returns the first {@code limit} waiters that match {@code filter}, in queue order. */
@@ -157,58 +171,20 @@ public final class Lock {
     return Objects.requireNonNull(queue, "queue is null: the lock has no waiters");
   }
 
-  /** Returns whether the pending credits or debits change the value by over {@code magnitude}. */
-  public boolean hasPendingSumBeyond(long magnitude) {
-    return escrow != null && escrow.hasSumBeyond(magnitude);
+  /** Returns whether {@code mode} is compatible with every hold. */
+  boolean isCompatible(LockMode mode) {
+    return holds.isCompatible(id, mode, NONE);
   }
 
-  Escrow getEscrow() {
-    if (escrow == null) {
-      escrow = new Escrow();
-    }
-    return escrow;
+  public @Nullable Hold findHold(LockOwner owner) {
+    return copyHold(holds.findHold(id, owner));
   }
 
-  /** Returns whether {@code mode} is compatible with every hold other than {@code ownHold}. */
-  boolean isCompatible(LockMode mode, @Nullable Hold ownHold) {
-    return switch (mode) {
-      case SHARED -> sharedCount == holdCount;
-      case ADD -> addCount == holdCount;
-      case EXCLUSIVE -> holdCount == (ownHold == null ? 0 : 1);
-    };
+  private @Nullable Hold copyHold(int holdId) {
+    return holdId == NONE ? null : holds.copyHold(holdId);
   }
 
   /** Walks the lock's and the owner's lists together, so the shorter one bounds the cost. */
-  public @Nullable Hold findHold(LockOwner owner) {
-    Hold ofLock = firstHold;
-    Hold ofOwner = owner.firstHold;
-    for (int length = 0; ofLock != null && ofOwner != null; length++) {
-      if (holdsByOwner != null || length == MAX_SEARCH_LENGTH) {
-        return getHoldsByOwner().get(owner);
-      }
-      if (ofLock.owner == owner) {
-        return ofLock;
-      }
-      if (ofOwner.lock == this) {
-        return ofOwner;
-      }
-      ofLock = ofLock.next;
-      ofOwner = ofOwner.nextOfOwner;
-    }
-    return null;
-  }
-
-  private Map<LockOwner, Hold> getHoldsByOwner() {
-    if (holdsByOwner == null) {
-      holdsByOwner = new HashMap<>();
-      for (Hold hold = firstHold; hold != null; hold = hold.next) {
-        holdsByOwner.put(hold.owner, hold);
-      }
-    }
-    return holdsByOwner;
-  }
-
-  /** Returns any waiter of {@code owner}, at the same cost as {@link #findHold}. */
   @Nullable Waiter findWaiter(LockOwner owner) {
     Waiter ofOwner = owner.firstWaiter;
     if (ofOwner == null
@@ -229,73 +205,5 @@ public final class Lock {
       ofOwner = ofOwner.nextOfOwner;
     }
     return null;
-  }
-
-  void addHold(LockOwner owner, long serial, LockMode mode, long delta, long floor) {
-    Hold hold = new Hold(owner, this, serial, mode);
-    hold.nextOfOwner = owner.firstHold;
-    owner.firstHold = hold;
-    hold.previous = lastHold;
-    if (lastHold == null) {
-      firstHold = hold;
-    } else {
-      lastHold.next = hold;
-    }
-    lastHold = hold;
-    if (holdsByOwner != null) {
-      holdsByOwner.put(owner, hold);
-    }
-    holdCount++;
-    holderHash += hashOwner(owner);
-    if (mode == LockMode.SHARED) {
-      sharedCount++;
-    } else if (mode == LockMode.ADD) {
-      addCount++;
-      hold.delta = delta;
-      hold.floor = floor;
-      getEscrow().addPending(delta, floor);
-    }
-  }
-
-  void upgradeHold(Hold hold) {
-    subtractMode(hold);
-    hold.mode = LockMode.EXCLUSIVE;
-  }
-
-  /** Unlinks {@code hold} from this lock, but not from its owner. */
-  void removeHold(Hold hold) {
-    if (hold.previous == null) {
-      firstHold = hold.next;
-    } else {
-      hold.previous.next = hold.next;
-    }
-    if (hold.next == null) {
-      lastHold = hold.previous;
-    } else {
-      hold.next.previous = hold.previous;
-    }
-    if (holdsByOwner != null) {
-      holdsByOwner.remove(hold.owner);
-    }
-    holdCount--;
-    holderHash -= hashOwner(hold.owner);
-    subtractMode(hold);
-  }
-
-  long getHolderHash() {
-    return holderHash;
-  }
-
-  private static long hashOwner(LockOwner owner) {
-    return HashCommon.murmurHash3(owner.getTxnId().incarnation() + owner.getTxnId().sequence());
-  }
-
-  private void subtractMode(Hold hold) {
-    if (hold.mode == LockMode.SHARED) {
-      sharedCount--;
-    } else if (hold.mode == LockMode.ADD) {
-      addCount--;
-      getEscrow().removePending(hold.delta, hold.floor);
-    }
   }
 }

@@ -2,7 +2,6 @@ package io.probekv.core.lock;
 
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.LockReport;
-import java.util.Comparator;
 import java.util.List;
 
 /** Describes a lock table for operators. */
@@ -16,11 +15,7 @@ public final class LockInspector {
    * monotonic.
    */
   public static List<LockReport> listLocks(LockTable<?> table, int shardId, long nowMs, int limit) {
-    return table.getLocks().stream()
-        .sorted(Comparator.comparingInt(Lock::getWaiterCount).reversed())
-        .limit(limit)
-        .map(lock -> describeLock(lock, shardId, nowMs))
-        .toList();
+    return table.listLocks(limit).stream().map(lock -> describeLock(lock, shardId, nowMs)).toList();
   }
 
   private static LockReport describeLock(Lock lock, int shardId, long nowMs) {
@@ -31,7 +26,7 @@ public final class LockInspector {
         lock.getWaiterCount(),
         lock.listHolds().stream()
             .limit(MAX_ENTRIES_PER_LIST)
-            .map(hold -> createEntry(hold.owner, hold.mode, 0))
+            .map(hold -> createEntry(hold.owner(), hold.mode(), 0))
             .toList(),
         lock.listWaiters(waiter -> true, MAX_ENTRIES_PER_LIST).stream()
             .map(waiter -> createEntry(waiter.owner, waiter.mode, nowMs - waiter.queuedAtMs))

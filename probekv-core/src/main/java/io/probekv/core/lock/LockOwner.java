@@ -1,6 +1,5 @@
 package io.probekv.core.lock;
 
-import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -33,7 +32,12 @@ public class LockOwner {
   private int flags;
   private int waiterCount;
   boolean isFirstRequest;
-  @Nullable Hold firstHold;
+
+  /** Its id in the {@link HoldSlots} while it has holds. */
+  int id;
+
+  int firstHoldId;
+  int holdCount;
   @Nullable Waiter firstWaiter;
 
   /**
@@ -102,16 +106,12 @@ public class LockOwner {
   }
 
   public final boolean hasHolds() {
-    return firstHold != null;
+    return holdCount > 0;
   }
 
   /** Returns whether it has at least {@link #MIN_WIDE_HOLD_COUNT} holds. */
   public final boolean isWide() {
-    Hold hold = firstHold;
-    for (int i = 1; i < MIN_WIDE_HOLD_COUNT && hold != null; i++) {
-      hold = hold.nextOfOwner;
-    }
-    return hold != null;
+    return holdCount >= MIN_WIDE_HOLD_COUNT;
   }
 
   public final int getWaiterCount() {
@@ -146,22 +146,6 @@ public class LockOwner {
   /** Returns whether it has waiters of over {@code count} waits, which is at least 1. */
   public final boolean hasMoreWaits(int count) {
     return firstWaitersByWaitId != null && firstWaitersByWaitId.size() > count;
-  }
-
-  final @Nullable Hold unlinkHold(Key key) {
-    Hold previous = null;
-    for (Hold hold = firstHold; hold != null; hold = hold.nextOfOwner) {
-      if (hold.lock.key.equals(key)) {
-        if (previous == null) {
-          firstHold = hold.nextOfOwner;
-        } else {
-          previous.nextOfOwner = hold.nextOfOwner;
-        }
-        return hold;
-      }
-      previous = hold;
-    }
-    return null;
   }
 
   final void linkWaiter(Waiter waiter) {

@@ -1,7 +1,10 @@
 package io.probekv.core.lock;
 
+import static io.probekv.core.collection.RecordPool.NONE;
+
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.KeyView;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
@@ -11,14 +14,16 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The locks of one shard during one leadership. A release hands the lock directly to the next
  * waiters, in the order that {@link GrantPolicy} describes.
+ *
+ * <p>A lock and its holds are flat records, so a request that is granted at once allocates nothing.
+ * Only a wait, an intent or {@link #findLock} creates a {@link Lock}.
  *
  * <p>Deadlock validation relies on two invariants: no serial is used twice within an epoch, and the
  * mode of a hold or waiter never falls. So a conflict that has ended never exists again.
@@ -31,20 +36,27 @@ public final class LockTable<O extends LockOwner> {
      */
     void onWaitEnded(O owner, int waitId, Key key, AcquireResult result);
 
-    /** Returns the committed value of {@code key}, or empty if an add must become exclusive. */
-    OptionalLong readCounter(Key key);
+    /** Returns the committed value of {@code key}, or {@link #NO_COUNTER}. */
+    long readCounter(KeyView key);
   }
+
+  /** Stands for the value of a key on which an add must become exclusive. */
+  public static final long NO_COUNTER = Long.MIN_VALUE;
 
   /** How long the head of a queue is blocked before compatible requests may pass it. */
   public static final long CONVOY_DELAY_MS = 25;
 
   private final GrantScheduler scheduler;
+  private final LockSlots slots;
+  private final HoldSlots holds;
   private final IntentTable intents;
   private final long epoch;
 
   @SuppressWarnings("unchecked") // Holds and waiters are created only for owners of type O.
   public LockTable(Loop loop, Listener<O> listener) {
     this.scheduler = new GrantScheduler(loop, (Listener<LockOwner>) listener);
+    this.slots = scheduler.slots;
+    this.holds = scheduler.holds;
     this.intents = new IntentTable(loop, scheduler);
     this.epoch = loop.getRandom().nextLong();
   }
@@ -53,7 +65,7 @@ public final class LockTable<O extends LockOwner> {
    * Requests {@code key} in {@code SHARED} or {@code EXCLUSIVE} mode. Mixing modes upgrades to
    * exclusive.
    */
-  public AcquireResult acquire(O owner, int waitId, Key key, LockMode mode) {
+  public AcquireResult acquire(O owner, int waitId, KeyView key, LockMode mode) {
     return scheduler.requestLock(owner, waitId, key, mode, 0, Write.NO_FLOOR, false);
   }
 
@@ -61,7 +73,7 @@ public final class LockTable<O extends LockOwner> {
    * Like {@link #acquire}, but also waits for compatible holders. Such edges are soft, so the
    * request joins those holders if it is on a cycle.
    */
-  public AcquireResult acquireWhenFree(O owner, int waitId, Key key, LockMode mode) {
+  public AcquireResult acquireWhenFree(O owner, int waitId, KeyView key, LockMode mode) {
     return scheduler.requestLock(owner, waitId, key, mode, 0, Write.NO_FLOOR, true);
   }
 
@@ -70,38 +82,76 @@ public final class LockTable<O extends LockOwner> {
    * holds the key already, the request becomes exclusive, and the caller checks {@code floor} and
    * overflow.
    */
-  public AcquireResult acquireAdd(O owner, int waitId, Key key, long delta, long floor) {
+  public AcquireResult acquireAdd(O owner, int waitId, KeyView key, long delta, long floor) {
     return scheduler.requestLock(owner, waitId, key, LockMode.ADD, delta, floor, false);
   }
 
   /** Grants a prepared transaction's lock without any check. */
-  public void restoreLock(O owner, Key key, LockMode mode, long delta, long floor) {
-    Lock lock = scheduler.locks.computeIfAbsent(key, Lock::new);
-    Hold hold = lock.findHold(owner);
-    if (hold == null) {
-      lock.addHold(owner, ++scheduler.lastSerial, mode, delta, floor);
-    } else if (!hold.coversMode(mode)) {
-      lock.upgradeHold(hold);
+  public void restoreLock(O owner, KeyView key, LockMode mode, long delta, long floor) {
+    int lockId = slots.findOrAddSlot(key);
+    int holdId = holds.findHold(lockId, owner);
+    if (holdId == NONE || !holds.coversMode(holdId, mode)) {
+      scheduler.grantHold(lockId, owner, holdId, mode, delta, floor);
     }
   }
 
-  public @Nullable LockMode getHeldMode(LockOwner owner, Key key) {
-    Lock lock = scheduler.locks.get(key);
-    Hold hold = lock == null ? null : lock.findHold(owner);
-    return hold == null ? null : hold.mode;
+  public @Nullable LockMode getHeldMode(LockOwner owner, KeyView key) {
+    int holdId = holds.findHold(slots.findSlot(key), owner);
+    return holdId == NONE ? null : holds.getMode(holdId);
   }
 
-  public void forEachHeldLock(LockOwner owner, BiConsumer<Key, LockMode> action) {
-    for (Hold hold = owner.firstHold; hold != null; hold = hold.nextOfOwner) {
-      action.accept(hold.lock.key, hold.mode);
+  /**
+   * Returns the mode in which {@code owner} holds {@code key}, and gives that hold the nonzero
+   * {@code mark}.
+   */
+  public LockMode markHold(LockOwner owner, KeyView key, long mark) {
+    int holdId = holds.findHold(slots.findSlot(key), owner);
+    if (holdId == NONE) {
+      throw new IllegalStateException(owner.getTxnId() + " does not hold the key " + key.toKey());
+    }
+    holds.setMark(holdId, mark);
+    return holds.getMode(holdId);
+  }
+
+  /** Returns the keys that {@code owner} holds without {@code mark}, newest first. */
+  public List<Key> listUnmarkedKeys(LockOwner owner, long mark) {
+    List<Key> keys = List.of();
+    for (int id = owner.firstHoldId; id != NONE; id = holds.getNextOfOwner(id)) {
+      if (holds.getMark(id) != mark) {
+        keys = keys.isEmpty() ? new ArrayList<>() : keys;
+        keys.add(slots.getKey(holds.getLockId(id)));
+      }
+    }
+    return keys;
+  }
+
+  /** Passes the locks that {@code owner} holds and that have waiters, newest first. */
+  public void forEachContendedLock(LockOwner owner, Consumer<Lock> action) {
+    for (int id = owner.firstHoldId; id != NONE; id = holds.getNextOfOwner(id)) {
+      Lock lock = slots.findContended(holds.getLockId(id));
+      if (lock != null) {
+        action.accept(lock);
+      }
     }
   }
 
-  public void forEachHolder(Key key, Consumer<O> action) {
-    Lock lock = scheduler.locks.get(key);
-    for (Hold hold = lock == null ? null : lock.firstHold; hold != null; hold = hold.next) {
-      action.accept(castOwner(hold.owner));
+  /** Passes each holder of {@code key} whose mode is not {@code SHARED}, in grant order. */
+  public void forEachWriter(KeyView key, Consumer<O> action) {
+    for (int id = holds.getFirstHold(slots.findSlot(key)); id != NONE; id = holds.getNext(id)) {
+      if (holds.getMode(id) != LockMode.SHARED) {
+        action.accept(castOwner(holds.getOwner(id)));
+      }
     }
+  }
+
+  /** Returns whether {@code key} has a holder or a waiter. */
+  public boolean isLocked(KeyView key) {
+    return slots.findSlot(key) != NONE;
+  }
+
+  /** Returns whether the pending credits or debits of {@code key} exceed {@code magnitude}. */
+  public boolean hasPendingSumBeyond(KeyView key, long magnitude) {
+    return holds.escrow.hasSumBeyond(slots.findSlot(key), magnitude);
   }
 
   /** Cancels the waits of {@code owner} and releases its locks. */
@@ -129,11 +179,10 @@ public final class LockTable<O extends LockOwner> {
    * One that is older than every waiter does not wait for the queue, so the oldest is always
    * admitted.
    */
-  public boolean admitsFirstLock(Key key, long age, int remainingMs) {
-    Lock lock = scheduler.contendedLocks.isEmpty() ? null : findLock(key);
+  public boolean admitsFirstLock(KeyView key, long age, int remainingMs) {
+    Lock lock = findContendedLock(key);
     return lock == null
-        || lock.queue == null
-        || !lock.queue.isOverloaded(remainingMs)
+        || !lock.requireQueue().isOverloaded(remainingMs)
         || lock.getWaiters().stream().allMatch(waiter -> age < waiter.owner.getAge());
   }
 
@@ -145,6 +194,7 @@ public final class LockTable<O extends LockOwner> {
   public void tick() {
     scheduler.tick();
     intents.removeExpiredIntents();
+    slots.trimMemory();
   }
 
   /**
@@ -183,8 +233,14 @@ public final class LockTable<O extends LockOwner> {
     return scheduler.lastSerial;
   }
 
-  public @Nullable Lock findLock(Key key) {
-    return scheduler.locks.get(key);
+  /** Returns null if {@code key} is not locked. Otherwise it may allocate the result. */
+  public @Nullable Lock findLock(KeyView key) {
+    return scheduler.findLock(key);
+  }
+
+  /** Returns the lock of {@code key} if it has waiters. */
+  public @Nullable Lock findContendedLock(KeyView key) {
+    return scheduler.contendedLocks.isEmpty() ? null : slots.findContended(slots.findSlot(key));
   }
 
   public @Nullable LockOwner findWaitingOwner(TxnId txnId) {
@@ -203,9 +259,22 @@ public final class LockTable<O extends LockOwner> {
     return locks;
   }
 
-  /** Returns a view of every lock. */
-  public Collection<Lock> getLocks() {
-    return Collections.unmodifiableCollection(scheduler.locks.values());
+  /** Returns every lock. */
+  public List<Lock> getLocks() {
+    return listLocks(Integer.MAX_VALUE);
+  }
+
+  /** Returns up to {@code limit} locks, those with the most waiters first. */
+  List<Lock> listLocks(int limit) {
+    Stream<Lock> contended =
+        scheduler.contendedLocks.stream()
+            .sorted(Comparator.comparingInt(Lock::getWaiterCount).reversed());
+    Stream<Lock> uncontended =
+        slots
+            .streamIds()
+            .filter(id -> slots.findContended(id) == null)
+            .mapToObj(slots::inflateSlot);
+    return Stream.concat(contended, uncontended).limit(limit).toList();
   }
 
   /**

@@ -89,7 +89,7 @@ public final class Waiter {
 
   /** Returns whether it conflicts with the holders, rather than only waiting behind the head. */
   public boolean conflictsWithHolders() {
-    return !lock.isCompatible(mode, null);
+    return !lock.isCompatible(mode);
   }
 
   /** Returns whether its owner has no other waiter in the table. It is false for an intent. */

@@ -8,6 +8,7 @@ import io.probekv.core.lock.AcquireResult;
 import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.LockTable;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.KeyView;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
@@ -19,7 +20,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,8 +119,8 @@ final class StalledCounter implements LockTable.Listener<LockOwner>, ShardDetect
   }
 
   @Override
-  public OptionalLong readCounter(Key key) {
-    return OptionalLong.of(0);
+  public long readCounter(KeyView key) {
+    return 0;
   }
 
   private LockOwner requestLock(LockMode mode, boolean blocksOthers) {

@@ -9,12 +9,12 @@ import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.lock.Waiter;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.KeyView;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.DetectorMessage;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -89,8 +89,8 @@ final class ModelShard extends Component
   }
 
   @Override
-  public OptionalLong readCounter(Key key) {
-    return OptionalLong.of(0);
+  public long readCounter(KeyView key) {
+    return 0;
   }
 
   private void acquireLock(Input.Acquire acquire) {

@@ -4,6 +4,7 @@ import io.probekv.core.lock.AcquireResult;
 import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.LockTable;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.KeyView;
 import io.probekv.protocol.TxnId;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.Simulator;
@@ -35,7 +36,7 @@ final class LockTableFixture implements LockTable.Listener<LockOwner> {
   }
 
   @Override
-  public OptionalLong readCounter(Key key) {
-    return counterValue;
+  public long readCounter(KeyView key) {
+    return counterValue.orElse(LockTable.NO_COUNTER);
   }
 }

@@ -78,7 +78,7 @@ class LockTableInvariantTest {
 
         LockOwner other = fixture.simulator.drawElement(owners);
         assertThat(lock.findHold(other))
-            .isSameAs(
+            .isEqualTo(
                 lock.listHolds().stream()
                     .filter(hold -> hold.getOwner() == other)
                     .findAny()

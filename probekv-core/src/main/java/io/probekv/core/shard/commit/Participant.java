@@ -337,10 +337,12 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
 
   /** An earlier leader's prepare has no request, and may have omitted its range checks. */
   private boolean hasLargeAndUncheckedAdds(Key key) {
-    Lock lock = locks.getTable().findLock(key);
+    Lock lock =
+        locks.getTable().hasPendingSumBeyond(key, MAX_SMALL_PENDING_SUM)
+            ? locks.getTable().findLock(key)
+            : null;
     return lock != null
         && lock.getHoldCount() > 1
-        && lock.hasPendingSumBeyond(MAX_SMALL_PENDING_SUM)
         && lock.listHolds().stream()
             .map(hold -> ((ShardTransaction) hold.getOwner()).getRequest())
             .anyMatch(other -> other == null || other.omitsRangeChecks());

@@ -16,23 +16,17 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteList;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a prepare request whose locks are all granted into its log record. */
 final class PrepareBuilder {
-  /** Up to this many writes, comparing keys is cheaper than building a set. */
-  private static final int MAX_LINEAR_SEARCH = 8;
-
   private final ShardMessage.Prepare request;
   private final LeaderContext context;
   private final List<Write> writes;
   private final List<ShardCommand.Replacement> replacements = new ArrayList<>(0);
-  private final List<Key> readKeys = new ArrayList<>(0);
-  private @Nullable Set<Key> writtenKeys;
+  private List<Key> readKeys = List.of();
   private int payloadBytes;
 
   PrepareBuilder(ShardMessage.Prepare request, LeaderContext context) {
@@ -53,8 +47,8 @@ final class PrepareBuilder {
     }
     for (Write write : request.writes()) {
       payloadBytes += write.getSizeBytes();
-      if (write instanceof Write.Add add
-          && table.getHeldMode(transaction, add.key()) == LockMode.EXCLUSIVE) {
+      LockMode mode = table.markHold(transaction, write.key(), request.startTimestamp());
+      if (write instanceof Write.Add add && mode == LockMode.EXCLUSIVE) {
         String failure = resolveAdd(add, context.expiry.readLocked(request.txnId(), add.key()));
         if (failure != null) {
           return failure;
@@ -64,14 +58,10 @@ final class PrepareBuilder {
       }
     }
     if (request.lockToken() != 0 || !request.conditions().isEmpty()) {
-      table.forEachHeldLock(
-          transaction,
-          (key, mode) -> {
-            if (!isWritten(key)) {
-              readKeys.add(key);
-              payloadBytes += key.getBytes().length;
-            }
-          });
+      readKeys = table.listUnmarkedKeys(transaction, request.startTimestamp());
+      for (Key key : readKeys) {
+        payloadBytes += key.getKeyLength();
+      }
     }
     return null;
   }
@@ -126,20 +116,5 @@ final class PrepareBuilder {
             Decimals.formatLong(Decimals.parseLong(value).orElseThrow() + add.delta()),
             StoredValues.getExpiry(stored)));
     return null;
-  }
-
-  private boolean isWritten(Key key) {
-    if (request.writes().size() > MAX_LINEAR_SEARCH) {
-      if (writtenKeys == null) {
-        writtenKeys = new HashSet<>(request.writes().stream().map(Write::key).toList());
-      }
-      return writtenKeys.contains(key);
-    }
-    for (Write write : request.writes()) {
-      if (write.key().equals(key)) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -135,8 +135,7 @@ public final class DirectLocker implements LeaderComponent {
     if (request.attempt().readsUncommitted()) {
       request.keys().forEach(locks.getEarlyRelease()::releaseRequestedLock);
     }
-    boolean isFree =
-        request.keys().stream().allMatch(key -> locks.getTable().findLock(key) == null);
+    boolean isFree = request.keys().stream().noneMatch(locks.getTable()::isLocked);
     if (!canReadValues(request) || !(isFree || mayWait(request))) {
       onReply.accept(REFUSED);
       return;

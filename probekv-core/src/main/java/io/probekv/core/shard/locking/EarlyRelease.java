@@ -80,7 +80,7 @@ public final class EarlyRelease {
   public void releaseContendedLocks(ShardTransaction writer, List<Write> writes) {
     writer.releasesEarly = true;
     for (Write write : writes) {
-      Lock lock = table.findLock(write.key());
+      Lock lock = table.findContendedLock(write.key());
       if (lock != null && lock.getWaiterCount() > 0) {
         Waiter head = lock.listWaiters(waiter -> true, 1).get(0);
         if (head.getMode() != LockMode.ADD
@@ -97,7 +97,8 @@ public final class EarlyRelease {
     if (lock == null || lock.getHoldCount() != 1 || lock.getWaiterCount() > 0) {
       return;
     }
-    ShardTransaction holder = (ShardTransaction) lock.listHolds().get(0).getOwner();
+    ShardTransaction holder =
+        (ShardTransaction) Objects.requireNonNull(lock.findFirstHold()).getOwner();
     if (holder.releasesEarly) {
       for (Write write : Objects.requireNonNull(holder.prepare).writes()) {
         if (write.key().equals(key)) {

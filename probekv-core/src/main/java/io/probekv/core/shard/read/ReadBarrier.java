@@ -9,7 +9,6 @@ import io.probekv.core.shard.locking.TransactionRegistry;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.LockMode;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -168,15 +167,7 @@ public final class ReadBarrier {
     }
     for (Key key : keys.size() > 1 ? new LinkedHashSet<>(keys) : keys) {
       locks.getEarlyRelease().forEachWriter(key, addIfPrepared);
-      locks
-          .getTable()
-          .forEachHolder(
-              key,
-              holder -> {
-                if (locks.getTable().getHeldMode(holder, key) != LockMode.SHARED) {
-                  addIfPrepared.accept(holder);
-                }
-              });
+      locks.getTable().forEachWriter(key, addIfPrepared);
     }
     return writers;
   }

@@ -157,11 +157,11 @@ public final class InDoubtResolver implements LeaderComponent {
     Set<Key> keys = new LinkedHashSet<>();
     for (ShardTransaction holder : inDoubt) {
       if (holder.getInDoubtCheckCount() > MAX_FAILOVER_CHECKS) {
-        locks.getTable().forEachHeldLock(holder, (key, mode) -> keys.add(key));
+        locks.getTable().forEachContendedLock(holder, lock -> keys.add(lock.getKey()));
       }
     }
     for (Key key : keys) {
-      Lock lock = locks.getTable().findLock(key);
+      Lock lock = locks.getTable().findContendedLock(key);
       if (lock != null) {
         for (Waiter waiter :
             lock.listWaiters(
