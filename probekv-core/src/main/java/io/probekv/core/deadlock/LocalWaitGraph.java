@@ -106,7 +106,7 @@ final class LocalWaitGraph {
     Lock lock = first.getLock();
     Hold firstHold = Objects.requireNonNull(findHold(lock, first.getOwner().getTxnId()));
     Hold secondHold = Objects.requireNonNull(findHold(lock, second.getOwner().getTxnId()));
-    return firstHold == secondHold
+    return firstHold.equals(secondHold)
         ? List.of()
         : List.of(createHolderEdge(first, secondHold), createHolderEdge(second, firstHold));
   }
