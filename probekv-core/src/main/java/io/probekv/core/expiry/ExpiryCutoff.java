@@ -49,6 +49,15 @@ public record ExpiryCutoff(
     return expiry != StoredValues.NO_EXPIRY && expiry <= shardTime && !isLocked(key, expiry);
   }
 
+  /** Returns a shard time up to which all values have expired, without an exception. */
+  public long computeExpiredTime() {
+    long expiredTime = shardTime;
+    for (LockedValue locked : lockedValues) {
+      expiredTime = Math.min(expiredTime, Math.max(0, locked.expiry() - 1));
+    }
+    return expiredTime;
+  }
+
   public boolean isOffsetFarBelow(long otherOffset) {
     return otherOffset > timeOffset + MAX_OFFSET_LAG_MICROS;
   }

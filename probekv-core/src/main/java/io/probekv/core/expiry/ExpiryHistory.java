@@ -23,6 +23,12 @@ public final class ExpiryHistory {
 
   private static final long MAX_LOCKED_KEY_BYTES = 1 << 20;
 
+  /** A read this far behind the latest cutoff belongs to a transaction that may read again. */
+  private static final long OLD_READ_MICROS = 1_000_000;
+
+  /** The default limit of the time between two requests of a transaction. */
+  private static final long READ_WINDOW_MICROS = 30_000_000;
+
   /**
    * The one retained copy of a locked value, and the timestamp of the last cutoff that lists it.
    */
@@ -32,6 +38,10 @@ public final class ExpiryHistory {
   private final TreeMap<Long, ExpiryCutoff> cutoffsByTimestamp = new TreeMap<>();
   private ExpiryCutoff latest;
   private long lockedKeyBytes;
+  private long droppedTimestamp;
+  private long readWindowEndTimestamp;
+  private long minOldReadTimestamp = Long.MAX_VALUE;
+  private long previousMinOldReadTimestamp = Long.MAX_VALUE;
 
   public ExpiryHistory(ExpiryCutoff first) {
     latest = shareValues(first);
@@ -48,12 +58,33 @@ public final class ExpiryHistory {
       latest = shareValues(cutoff);
       cutoffsByTimestamp.put(cutoff.timestamp(), latest);
     }
+    if (latest.timestamp() >= readWindowEndTimestamp) {
+      readWindowEndTimestamp = latest.timestamp() + READ_WINDOW_MICROS;
+      previousMinOldReadTimestamp = minOldReadTimestamp;
+      minOldReadTimestamp = Long.MAX_VALUE;
+    }
     while (cutoffsByTimestamp.size()
             > (lockedKeyBytes > MAX_LOCKED_KEY_BYTES ? 1 : MAX_CUTOFF_COUNT)
         && cutoffsByTimestamp.higherKey(cutoffsByTimestamp.firstKey())
             <= latest.timestamp() - MIN_SPAN_MICROS) {
       releaseValues(cutoffsByTimestamp.pollFirstEntry().getValue());
     }
+  }
+
+  /**
+   * Records that the store no longer has the values that {@code cutoff} expired. An earlier read
+   * cannot tell them from missing keys, and is refused if it finds either.
+   */
+  public void recordDroppedValues(ExpiryCutoff cutoff) {
+    droppedTimestamp = Math.max(droppedTimestamp, cutoff.timestamp());
+    while (cutoffsByTimestamp.firstKey() < droppedTimestamp) {
+      releaseValues(cutoffsByTimestamp.pollFirstEntry().getValue());
+    }
+  }
+
+  /** Returns the oldest snapshot that a long transaction has recently read, or the maximum. */
+  public long getMinOldReadTimestamp() {
+    return Math.min(minOldReadTimestamp, previousMinOldReadTimestamp);
   }
 
   private ExpiryCutoff shareValues(ExpiryCutoff cutoff) {
@@ -93,6 +124,13 @@ public final class ExpiryHistory {
   /** Returns {@code stored}, or null if it had expired at {@code timestamp}. */
   public byte @Nullable [] filterExpired(Key key, byte @Nullable [] stored, long timestamp)
       throws SnapshotTooOldException {
+    if (timestamp < droppedTimestamp) {
+      if (stored == null) {
+        throw new SnapshotTooOldException(timestamp);
+      }
+    } else if (timestamp < latest.timestamp() - OLD_READ_MICROS) {
+      minOldReadTimestamp = Math.min(minOldReadTimestamp, timestamp);
+    }
     long expiry = StoredValues.getExpiry(stored);
     if (expiry == StoredValues.NO_EXPIRY || expiry > findNearest(timestamp).shardTime()) {
       return stored;

@@ -15,8 +15,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Frees the space of one replica's expired keys. Reads already treat them as missing, so each
- * replica deletes them at its own pace and logs nothing.
+ * Frees the space of the expired keys in one replica's main partition. Reads already treat them as
+ * missing, so each replica deletes them at its own pace and logs nothing.
  *
  * <p>It scans off the loop, within a budget of bytes that grows with time, with the expiring values
  * that are written and with those that it deletes. See journal/decisions/blocking-reads.md.
@@ -102,8 +102,8 @@ public final class ExpirySweeper {
     earliestExpiryInPass = Math.min(earliestExpiryInPass, expiry);
   }
 
-  public void recordExpiringWrite(int sizeBytes) {
-    addBudget((long) SCAN_FACTOR * sizeBytes);
+  public void recordExpiringWrite(long sizeBytes) {
+    addBudget(SCAN_FACTOR * sizeBytes);
   }
 
   /**
@@ -111,7 +111,7 @@ public final class ExpirySweeper {
    * onSwept} runs if that leaves no key with an expiry time.
    */
   public void sweepKeys(ExpiryCutoff cutoff, Runnable onSwept) {
-    if (isScanning || (cursor == null && earliestExpiry > cutoff.shardTime())) {
+    if (isScanning || cutoff.shardTime() == 0 || (cursor == null && earliestExpiry > cutoff.shardTime())) {
       return;
     }
     long startMs = readTimeMs();

@@ -106,7 +106,8 @@ public final class ShardHost {
         environment.keyLoader,
         environment.clock,
         environment.loop::readMonotonicMicros,
-        environment.loop::recordKeyWork);
+        environment.loop::recordKeyWork,
+        environment.clusterVersion);
   }
 
   public @Nullable Shard findShard(int shardId) {

@@ -3,7 +3,9 @@ package io.probekv.core.storage;
 import io.probekv.protocol.Key;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** The layout of keys in the {@link Store}. */
 public final class StoreKeys {
@@ -14,6 +16,14 @@ public final class StoreKeys {
   public static final byte DATA_PREFIX = 1;
 
   public static final int DATA_HEADER_BYTES = 3;
+
+  /**
+   * A user's key is stored in one of these partitions, whose index is added to its first byte. All
+   * but the main one hold only values with an expiry time.
+   */
+  public static final int PARTITION_COUNT = 25;
+
+  public static final int MAIN_PARTITION = 0;
 
   /** No group has this id. */
   private static final int TEMPORARY_GROUP_ID = -1;
@@ -68,6 +78,31 @@ public final class StoreKeys {
     output[offset + 1] = (byte) (slot >>> 8);
     output[offset + 2] = (byte) slot;
     System.arraycopy(suffix, 0, output, offset + DATA_HEADER_BYTES, suffix.length);
+  }
+
+  /** Moves the user's key {@code storeKey} to the partition {@code index}. */
+  public static void setPartition(byte[] storeKey, int index) {
+    storeKey[0] = (byte) (DATA_PREFIX + index);
+  }
+
+  /** Returns the keys of the partition {@code index} that correspond to {@code mainRange}. */
+  public static KeyRange getPartitionRange(KeyRange mainRange, int index) {
+    KeyRange range = new KeyRange(mainRange.start().clone(), mainRange.end().clone());
+    range.start()[0] = (byte) (range.start()[0] + index);
+    range.end()[0] = (byte) (range.end()[0] + index);
+    return range;
+  }
+
+  /** Returns what a replica with {@code ranges} stores: each range of keys in every partition. */
+  public static List<KeyRange> listStoredRanges(List<KeyRange> ranges) {
+    List<KeyRange> storedRanges = new ArrayList<>();
+    for (KeyRange range : ranges) {
+      int partitionCount = range.start()[0] == DATA_PREFIX ? PARTITION_COUNT : 1;
+      for (int index = 0; index < partitionCount; index++) {
+        storedRanges.add(getPartitionRange(range, index));
+      }
+    }
+    return storedRanges;
   }
 
   public static Key decodeDataKey(byte[] storeKey) {

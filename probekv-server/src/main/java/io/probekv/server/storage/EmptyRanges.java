@@ -66,7 +66,7 @@ final class EmptyRanges {
   /** Returns whether {@code range} has only users' keys of one slot. */
   static boolean isWithinSlot(KeyRange range) {
     int length = StoreKeys.DATA_HEADER_BYTES;
-    return range.start()[0] == StoreKeys.DATA_PREFIX
+    return range.start()[0] != StoreKeys.METADATA_PREFIX
         && range.end().length >= length
         && Arrays.equals(range.start(), 0, length, range.end(), 0, length);
   }
@@ -76,7 +76,7 @@ final class EmptyRanges {
     if (!isBatchOpen) {
       isBatchOpen = true;
     }
-    if (key[offset] == StoreKeys.DATA_PREFIX && hasCandidates) {
+    if (key[offset] != StoreKeys.METADATA_PREFIX && hasCandidates) {
       List<Candidate> candidates = candidatesBySlot.get(StoreKeys.decodeSlot(key, offset));
       if (candidates != null) {
         candidates.forEach(candidate -> candidate.excludeKey(key, offset, offset + length));

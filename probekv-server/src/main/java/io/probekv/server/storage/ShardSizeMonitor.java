@@ -1,5 +1,10 @@
 package io.probekv.server.storage;
 
+import io.probekv.core.stripe.StoredCounters;
+import io.probekv.core.storage.StoredValues;
+import io.probekv.core.storage.StoreView;
+import io.probekv.core.expiry.PartitionedView;
+import io.probekv.core.expiry.PartitionTable;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.cluster.ClusterMap;
@@ -74,7 +79,10 @@ public final class ShardSizeMonitor implements AutoCloseable {
     for (ShardInfo shard : shards) {
       sizes.put(
           shard.id(),
-          measureRange(StoreKeys.getDataRange(shard.firstSlot(), shard.endSlot()), files));
+          measureShard(
+              StoreKeys.getDataRange(shard.firstSlot(), shard.endSlot()),
+              PartitionTable.readFrom(database::get, shard.id()),
+              files));
     }
     sizesByShardId = sizes;
     long endNanos = System.nanoTime();
@@ -83,20 +91,68 @@ public final class ShardSizeMonitor implements AutoCloseable {
     return false;
   }
 
-  ShardSize measureRange(KeyRange range, List<LiveFileMetaData> files) {
+  /** {@code table} is null for a shard that has only the main partition. */
+  ShardSize measureShard(
+      KeyRange range, @Nullable PartitionTable table, List<LiveFileMetaData> files) {
     ShardSize estimate = estimateRange(range, files);
+    List<PartitionTable.Partition> partitions = table == null ? List.of() : table.partitions();
+    for (PartitionTable.Partition partition : partitions) {
+      ShardSize part = estimateRange(StoreKeys.getPartitionRange(range, partition.index()), files);
+      estimate =
+          new ShardSize(
+              estimate.keyCount() + part.keyCount(), estimate.sizeBytes() + part.sizeBytes(), true);
+    }
     if (estimate.keyCount() > MAX_OVERESTIMATE_FACTOR * (long) MAX_COUNTED_KEYS
         || estimate.sizeBytes() > MAX_OVERESTIMATE_FACTOR * MAX_COUNTED_BYTES) {
       return estimate;
     }
     ShardSize count =
         database.countDataRange(range, MAX_COUNTED_KEYS, MAX_COUNTED_BYTES, MAX_SKIPPED_ENTRIES);
+    if (table != null && !partitions.isEmpty() && !count.isEstimated()) {
+      count = countAllPartitions(range, table);
+    }
     return count.isEstimated()
         ? new ShardSize(
             Math.max(count.keyCount(), estimate.keyCount()),
             Math.max(count.sizeBytes(), estimate.sizeBytes()),
             true)
         : count;
+  }
+
+  /** Counts a key once, however many partitions have a copy, and omits expired keys. */
+  private ShardSize countAllPartitions(KeyRange range, PartitionTable table) {
+    KeyCounter counter = new KeyCounter(table.expiredTime());
+    try (StoreView view = new PartitionedView(database.openView(), table.computeMask())) {
+      view.scan(range, counter::countEntry);
+    }
+    return new ShardSize(counter.keyCount, counter.sizeBytes, counter.isAtLimit);
+  }
+
+  private static final class KeyCounter {
+    private final long expiredTime;
+    private long visitedCount;
+    private long visitedBytes;
+    long keyCount;
+    long sizeBytes;
+    boolean isAtLimit;
+
+    KeyCounter(long expiredTime) {
+      this.expiredTime = expiredTime;
+    }
+
+    boolean countEntry(byte[] key, byte[] stored) {
+      isAtLimit = visitedCount++ == MAX_COUNTED_KEYS || visitedBytes >= MAX_COUNTED_BYTES;
+      visitedBytes += key.length + stored.length;
+      long expiry = StoredValues.getExpiry(stored);
+      if (!isAtLimit && (expiry == StoredValues.NO_EXPIRY || expiry > expiredTime)) {
+        boolean isStripe =
+            stored.length >= StoredCounters.STRIPE_PREFIX_BYTES
+                && StoredCounters.isBinaryStripe(stored);
+        keyCount += isStripe ? 0 : 1;
+        sizeBytes += key.length + stored.length;
+      }
+      return !isAtLimit;
+    }
   }
 
   /** Multiplies the range's bytes in table files by the keys per byte of those files. */

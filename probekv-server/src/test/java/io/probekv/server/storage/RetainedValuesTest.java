@@ -113,7 +113,7 @@ class RetainedValuesTest {
   private static ShardData createData(Store store, RetainedSnapshots snapshots) {
     KeyLoader loader =
         new KeyLoader(store, new VersionCache(64 << 20), new SimpleMeterRegistry(), () -> 0);
-    return new ShardData(loader, 0, ExpiryCutoff.INITIAL, snapshots);
+    return new ShardData(loader, loader.getStore(), 0, ExpiryCutoff.INITIAL, snapshots);
   }
 
   private static void writeBatch(StorageFixture fixture, StoreBatch batch) throws Exception {

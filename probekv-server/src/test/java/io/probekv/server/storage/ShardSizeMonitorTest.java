@@ -122,8 +122,8 @@ class ShardSizeMonitorTest {
 
   private ShardSize measureSlot(int slot) {
     try (ShardSizeMonitor monitor = new ShardSizeMonitor(database, Throwable::printStackTrace)) {
-      return monitor.measureRange(
-          StoreKeys.getDataRange(slot, slot + 1), database.listTableFiles());
+      return monitor.measureShard(
+          StoreKeys.getDataRange(slot, slot + 1), null, database.listTableFiles());
     }
   }
 

@@ -457,6 +457,7 @@ class ShardDataTest {
   private ShardData openData(long openTimestamp) {
     return new ShardData(
         loader,
+        loader.getStore(),
         openTimestamp,
         ExpiryCutoff.INITIAL,
         new RetainedSnapshots(loader.getStore(), 1, "scan"));

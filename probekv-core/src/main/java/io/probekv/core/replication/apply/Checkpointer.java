@@ -1,5 +1,6 @@
 package io.probekv.core.replication.apply;
 
+import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.context.Timeouts;
 import io.probekv.core.replication.format.ReplicaRecord;
@@ -140,7 +141,7 @@ final class Checkpointer {
             child.state().writeTo(writer);
             child.record().writeTo(writer);
           }
-          deletedRanges.forEach(writer::deleteRange);
+          StoreKeys.listStoredRanges(deletedRanges).forEach(writer::deleteRange);
         };
     storedState.writeCheckpoint(
         batch,

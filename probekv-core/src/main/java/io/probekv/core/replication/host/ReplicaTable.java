@@ -1,5 +1,6 @@
 package io.probekv.core.replication.host;
 
+import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.replication.KeyRanges;
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.context.HostContext;
@@ -403,7 +404,7 @@ final class ReplicaTable {
     List<KeyRange> ranges = replica.storedState.getRanges();
     StoreBatch deletion =
         writer -> {
-          ranges.forEach(writer::deleteRange);
+          StoreKeys.listStoredRanges(ranges).forEach(writer::deleteRange);
           // A replica without ranges has written no record, but a local fork may be writing one.
           if (!ranges.isEmpty()) {
             writer.delete(ReplicaRecord.encodeKey(groupId));

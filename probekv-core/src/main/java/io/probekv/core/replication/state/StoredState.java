@@ -1,5 +1,6 @@
 package io.probekv.core.replication.state;
 
+import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.core.storage.KeyRange;
@@ -85,8 +86,8 @@ public final class StoredState {
     record = record.withPartialState(newRanges);
     writeWithRecord(
         writer -> {
-          oldRanges.forEach(writer::deleteRange);
-          newRanges.forEach(writer::deleteRange);
+          StoreKeys.listStoredRanges(oldRanges).forEach(writer::deleteRange);
+          StoreKeys.listStoredRanges(newRanges).forEach(writer::deleteRange);
         },
         record,
         onCleared);

@@ -1,11 +1,13 @@
 package io.probekv.core.replication.stream;
 
+import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.replication.apply.AppliedState;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.core.replication.state.IncarnationFencing;
 import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.core.replication.state.StoredState;
+import io.probekv.core.replication.KeyRanges;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreView;
 import io.probekv.protocol.peer.RaftMessage;
@@ -111,7 +113,7 @@ final class SnapshotSender {
       return;
     }
     view = context.store.openView();
-    unreadRanges.addAll(storedState.getRanges());
+    unreadRanges.addAll(StoreKeys.listStoredRanges(storedState.getRanges()));
     ReplicaRecord record = storedState.getRecord();
     unacknowledgedOffer =
         new RaftMessage.SnapshotOffer(
@@ -119,9 +121,7 @@ final class SnapshotSender {
             header,
             record.applied(),
             record.membership(),
-            unreadRanges.stream()
-                .map(range -> new RaftMessage.SnapshotRange(range.start(), range.end()))
-                .toList(),
+            KeyRanges.encodeRanges(storedState.getRanges()),
             fencing.getIncarnations());
     sendUnacknowledged();
   }

@@ -128,9 +128,9 @@ public final class KeyLoader {
   }
 
   /** Reads a key that left the cache between its load and its use. */
-  byte @Nullable [] readBlocking(byte[] storeKey) {
+  byte @Nullable [] readBlocking(Store shardStore, byte[] storeKey) {
     blockingReadCounter.increment();
-    return store.get(storeKey);
+    return shardStore.get(storeKey);
   }
 
   /** Starts the reads that waited for space in the cache. */
@@ -175,7 +175,7 @@ public final class KeyLoader {
     VersionCache.Mark mark = cache.createMark(cache.getEndPosition());
     long startMicros = clockMicros.getAsLong();
     store.read(
-        () -> readValues(keys),
+        () -> readValues(load.data.getStore(), keys),
         values -> {
           // The duration of a bulk read depends on its size more than on the disk.
           if (keys.size() == 1) {
@@ -186,10 +186,10 @@ public final class KeyLoader {
   }
 
   /** Runs off the loop, and returns the values of a prefix of {@code keys}. */
-  private List<byte @Nullable []> readValues(List<Key> keys) {
+  private static List<byte @Nullable []> readValues(Store shardStore, List<Key> keys) {
     List<byte @Nullable []> values = new ArrayList<>(keys.size());
     for (int totalBytes = 0; values.size() < keys.size() && totalBytes < MAX_READ_BYTES; ) {
-      byte[] stored = store.get(StoreKeys.encodeDataKey(keys.get(values.size())));
+      byte[] stored = shardStore.get(StoreKeys.encodeDataKey(keys.get(values.size())));
       totalBytes += stored == null ? 0 : stored.length;
       values.add(stored);
     }

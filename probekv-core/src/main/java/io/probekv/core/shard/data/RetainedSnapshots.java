@@ -1,5 +1,6 @@
 package io.probekv.core.shard.data;
 
+import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
@@ -95,6 +96,17 @@ public final class RetainedSnapshots {
 
   public List<RetainedSnapshot> listSnapshots() {
     return entries.stream().map(entry -> entry.snapshot).toList();
+  }
+
+  /** Returns {@code cutoff}, or an earlier one that expires no value of any snapshot. */
+  public ExpiryCutoff limitCutoff(ExpiryCutoff cutoff) {
+    ExpiryCutoff earliest = cutoff;
+    for (Entry entry : entries) {
+      if (entry.snapshot.timestamp() < earliest.timestamp()) {
+        earliest = Objects.requireNonNullElse(entry.snapshot.cutoff(), ExpiryCutoff.INITIAL);
+      }
+    }
+    return earliest;
   }
 
   /** Returns those slots of a complete snapshot at {@code timestamp}, or null. */

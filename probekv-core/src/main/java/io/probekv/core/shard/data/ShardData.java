@@ -84,6 +84,7 @@ public final class ShardData {
 
   public ShardData(
       KeyLoader loader,
+      Store store,
       long openTimestamp,
       ExpiryCutoff cutoff,
       RetainedSnapshots retainedSnapshots) {
@@ -91,7 +92,7 @@ public final class ShardData {
     this.expiryHistory = new ExpiryHistory(cutoff);
     this.loader = loader;
     this.cache = loader.getCache();
-    this.store = loader.getStore();
+    this.store = store;
     this.openTimestamp = openTimestamp;
     this.firstValidPosition = cache.markGenerationStart();
     cache.addEvictionLimit(evictionLimit);
@@ -157,6 +158,10 @@ public final class ShardData {
   /** Loads {@code keys} off the loop. {@code listener} is not called once this replica closes. */
   public void loadKeys(List<Key> keys, KeyLoader.Listener listener) {
     loader.loadKeys(this, keys, listener);
+  }
+
+  Store getStore() {
+    return store;
   }
 
   boolean isClosed() {
@@ -488,7 +493,7 @@ public final class ShardData {
     byte[] storeKey = StoreKeys.encodeDataKey(key);
     Store.Lookup lookup =
         store.mayContain(storeKey) ? store.findInMemory(storeKey) : Store.Lookup.ABSENT;
-    byte[] stored = lookup != null ? lookup.value() : loader.readBlocking(storeKey);
+    byte[] stored = lookup != null ? lookup.value() : loader.readBlocking(store, storeKey);
     return cache.appendVersion(key, stored, position, 0).position();
   }
 

@@ -1,5 +1,8 @@
 package io.probekv.core.shard.state;
 
+import io.probekv.protocol.wire.ClusterVersions;
+import java.util.function.IntSupplier;
+import io.probekv.core.expiry.ExpiringKeys;
 import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.core.expiry.ExpiryHistory;
 import io.probekv.core.expiry.ExpirySweeper;
@@ -37,7 +40,8 @@ public final class ShardState {
   private final IntConsumer recordKeyWork;
   private final ShardClock shardClock;
   private final ShardData data;
-  private final ExpirySweeper sweeper;
+  private final ExpiringKeys expiringKeys;
+  private final IntSupplier getClusterVersion;
   private final WriteApplier applier;
   private final LoggedTransactions transactions;
   private final FeedLog feed;
@@ -50,12 +54,16 @@ public final class ShardState {
   private boolean isLeading;
   private long commitCount;
 
+  /** Values that had expired at this timestamp may be deleted. */
+  private long sweptTimestamp;
+
   public ShardState(
       int shardId,
       KeyLoader loader,
       HybridClock clock,
       LongSupplier readMonotonicMicros,
-      IntConsumer recordKeyWork) {
+      IntConsumer recordKeyWork,
+      IntSupplier getClusterVersion) {
     Store store = loader.getStore();
     ShardMetadata metadata = ShardMetadata.readFrom(store, shardId);
     this.shardId = shardId;
@@ -65,22 +73,25 @@ public final class ShardState {
     endSlot = metadata.endSlot();
     maxReadTimestamp = metadata.maxReadTimestamp();
     shardClock = new ShardClock(readMonotonicMicros, metadata.shardTime());
-    data =
-        new ShardData(
-            loader,
-            metadata.maxTimestamp(),
-            metadata.cutoff(),
-            new RetainedSnapshots(store, shardId, ShardMetadata.DIRECTORY + "/scan"));
-    data.getStripeIndex().addKeys(metadata.stripedKeys());
-    data.getStripeIndex().confirmStripes(metadata.confirmedStripes());
-    sweeper =
-        new ExpirySweeper(
+    this.getClusterVersion = getClusterVersion;
+    expiringKeys =
+        new ExpiringKeys(
             store,
-            data::createDeleter,
+            shardId,
+            () -> getData().createDeleter(),
             () -> StoreKeys.getDataRange(firstSlot, endSlot),
             readMonotonicMicros,
             metadata.earliestExpiry());
-    applier = new WriteApplier(data, sweeper);
+    data =
+        new ShardData(
+            loader,
+            expiringKeys.getStore(),
+            metadata.maxTimestamp(),
+            metadata.cutoff(),
+            new RetainedSnapshots(expiringKeys.getStore(), shardId, ShardMetadata.DIRECTORY + "/scan"));
+    data.getStripeIndex().addKeys(metadata.stripedKeys());
+    data.getStripeIndex().confirmStripes(metadata.confirmedStripes());
+    applier = new WriteApplier(data, expiringKeys);
     transactions = new LoggedTransactions(store, shardId, metadata);
     feed = new FeedLog(store, shardId, ShardMetadata.DIRECTORY + "/feed");
     observeTimestamp(metadata.maxTimestamp());
@@ -143,7 +154,7 @@ public final class ShardState {
   }
 
   public boolean hasExpiringKeys() {
-    return applier.getEarliestExpiry() != ExpirySweeper.NEVER;
+    return expiringKeys.getEarliestExpiry() != ExpirySweeper.NEVER;
   }
 
   /** Returns false only if no key has a TTL, and no applied prepare sets one. */
@@ -153,7 +164,7 @@ public final class ShardState {
 
   /** Returns whether any key may have reached its expiry time. */
   public boolean mayHaveDueKeys() {
-    return hasExpiringKeys() && applier.getEarliestExpiry() <= readShardTime();
+    return hasExpiringKeys() && expiringKeys.getEarliestExpiry() <= readShardTime();
   }
 
   /** Returns the time in which expiry is measured; see {@link ShardClock}. */
@@ -273,33 +284,48 @@ public final class ShardState {
             maxTimestamp,
             readShardTime(),
             getCutoff(),
-            applier.getEarliestExpiry(),
+            expiringKeys.getEarliestExpiry(),
             data.getStripeIndex().listKeys(split.splitSlot(), endSlot),
             data.getStripeIndex().listConfirmed(split.splitSlot(), endSlot));
     endSlot = split.splitSlot();
     data.getStripeIndex().removeKeysFrom(endSlot);
+    StoreBatch childPartitions = expiringKeys.forkState(split.childShardId());
     StoreBatch childFeed = feed.forkState(split.childShardId());
     StoreBatch childSnapshots =
         data.getRetainedSnapshots().forkState(split.splitSlot(), split.childShardId());
     return writer -> {
       child.writeTo(writer, split.childShardId());
+      childPartitions.writeTo(writer);
       childFeed.writeTo(writer);
       childSnapshots.writeTo(writer);
     };
   }
 
-  /**
-   * Deletes some keys that had expired at {@code timestamp}; see {@link ExpirySweeper#sweepKeys}.
-   */
-  public void sweepExpiredKeys(long timestamp, Runnable onSwept) {
+  /** Frees the space of some keys that had expired at {@code timestamp}. */
+  public void sweepExpiredKeys(long timestamp, Runnable requestCheckpoint) {
     if (hasExpiringKeys()) {
-      long maxSweptTimestamp = maxTimestamp - ExpiryHistory.MIN_SPAN_MICROS;
-      ExpiryCutoff cutoff =
-          data.getExpiryHistory().findNearest(Math.min(timestamp, maxSweptTimestamp));
-      if (cutoff.timestamp() <= maxSweptTimestamp) {
-        sweeper.sweepKeys(cutoff, onSwept);
+      sweptTimestamp = timestamp;
+      expiringKeys.sweepKeys(findSweptCutoff(timestamp), requestCheckpoint);
+      if (expiringKeys.canDropPartition(findDroppedCutoff())) {
+        requestCheckpoint.run();
       }
     }
+  }
+
+  /** Returns the cutoff at {@code timestamp}, or one that no new retained snapshot precedes. */
+  private ExpiryCutoff findSweptCutoff(long timestamp) {
+    long maxSweptTimestamp = maxTimestamp - ExpiryHistory.MIN_SPAN_MICROS;
+    ExpiryCutoff cutoff =
+        data.getExpiryHistory().findNearest(Math.min(timestamp, maxSweptTimestamp));
+    return cutoff.timestamp() <= maxSweptTimestamp ? cutoff : ExpiryCutoff.INITIAL;
+  }
+
+  /** Unlike the sweeper's deletions, a dropped partition leaves no earlier values for snapshots. */
+  private ExpiryCutoff findDroppedCutoff() {
+    long timestamp = Math.min(sweptTimestamp, data.getExpiryHistory().getMinOldReadTimestamp());
+    ExpiryCutoff cutoff = findSweptCutoff(timestamp);
+    return data.getRetainedSnapshots()
+        .limitCutoff(cutoff.timestamp() <= timestamp ? cutoff : ExpiryCutoff.INITIAL);
   }
 
   public StoreBatch takeCheckpoint() {
@@ -314,7 +340,7 @@ public final class ShardState {
             transactions.getForgottenTimestamp(),
             readShardTime(),
             getCutoff(),
-            applier.getEarliestExpiry(),
+            expiringKeys.getEarliestExpiry(),
             data.getStripeIndex().listKeys(firstSlot, endSlot),
             transactions.listPrepares(),
             transactions.listUnloggedOutcomes(),
@@ -322,10 +348,19 @@ public final class ShardState {
             data.getStripeIndex().listConfirmed(firstSlot, endSlot),
             List.of(),
             transactions.listExemptStartTimestamps());
-    applier.onCheckpointTaken();
     StoreBatch outcomes = transactions.takeCheckpoint();
     StoreBatch changes = feed.takeCheckpoint();
-    StoreBatch keys = data.takeCheckpoint();
+    ExpiryCutoff droppedCutoff = findDroppedCutoff();
+    if (expiringKeys.canDropPartition(droppedCutoff)) {
+      data.getExpiryHistory().recordDroppedValues(droppedCutoff);
+    }
+    StoreBatch keys =
+        expiringKeys.takeCheckpoint(
+            data.takeCheckpoint(),
+            droppedCutoff,
+            getCutoff(),
+            readShardTime(),
+            getClusterVersion.getAsInt() >= ClusterVersions.THIRD);
     return writer -> {
       metadata.writeTo(writer, shardId);
       outcomes.writeTo(writer);
@@ -337,7 +372,7 @@ public final class ShardState {
   public void onCheckpointWritten() {
     data.onCheckpointWritten();
     feed.onCheckpointWritten();
-    applier.onCheckpointWritten();
+    expiringKeys.onCheckpointWritten();
   }
 
   private ExpiryCutoff getCutoff() {

@@ -1,6 +1,6 @@
 package io.probekv.core.shard.state;
 
-import io.probekv.core.expiry.ExpirySweeper;
+import io.probekv.core.expiry.ExpiringKeys;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Key;
@@ -8,29 +8,19 @@ import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.stripe.EpochSums;
 
-/**
- * Applies committed writes to a shard's keys, and tracks their expiry times until the sweeper can
- * find them in the store.
- */
+/** Applies committed writes to a shard's keys. */
 final class WriteApplier {
   private final ShardData data;
-  private final ExpirySweeper sweeper;
-  private long earliestDirtyExpiry = ExpirySweeper.NEVER;
-  private long earliestCheckpointExpiry = ExpirySweeper.NEVER;
+  private final ExpiringKeys expiringKeys;
   private long writtenBytes;
 
-  WriteApplier(ShardData data, ExpirySweeper sweeper) {
+  WriteApplier(ShardData data, ExpiringKeys expiringKeys) {
     this.data = data;
-    this.sweeper = sweeper;
+    this.expiringKeys = expiringKeys;
   }
 
   long getWrittenBytes() {
     return writtenBytes;
-  }
-
-  long getEarliestExpiry() {
-    return Math.min(
-        sweeper.getEarliestExpiry(), Math.min(earliestDirtyExpiry, earliestCheckpointExpiry));
   }
 
   /** If {@code isLeading}, the replaced values are retained for snapshots. */
@@ -70,21 +60,10 @@ final class WriteApplier {
     }
   }
 
-  void onCheckpointTaken() {
-    earliestCheckpointExpiry = earliestDirtyExpiry;
-    earliestDirtyExpiry = ExpirySweeper.NEVER;
-  }
-
-  void onCheckpointWritten() {
-    sweeper.recordExpiry(earliestCheckpointExpiry);
-    earliestCheckpointExpiry = ExpirySweeper.NEVER;
-  }
-
   private void putValue(
       Key key, byte[] value, long expiry, ValueKind kind, long commitTimestamp, boolean isLeading) {
     if (expiry != StoredValues.NO_EXPIRY) {
-      earliestDirtyExpiry = Math.min(earliestDirtyExpiry, expiry);
-      sweeper.recordExpiringWrite(key.getBytes().length + value.length);
+      expiringKeys.recordExpiry(expiry);
     }
     data.putValue(key, StoredValues.encodeValue(value, expiry, kind), commitTimestamp, isLeading);
   }
