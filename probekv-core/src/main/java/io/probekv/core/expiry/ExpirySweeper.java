@@ -111,7 +111,9 @@ public final class ExpirySweeper {
    * onSwept} runs if that leaves no key with an expiry time.
    */
   public void sweepKeys(ExpiryCutoff cutoff, Runnable onSwept) {
-    if (isScanning || cutoff.shardTime() == 0 || (cursor == null && earliestExpiry > cutoff.shardTime())) {
+    if (isScanning
+        || cutoff.shardTime() == 0
+        || (cursor == null && earliestExpiry > cutoff.shardTime())) {
       return;
     }
     long startMs = readTimeMs();

@@ -1,12 +1,12 @@
 package io.probekv.server.storage;
 
-import io.probekv.core.stripe.StoredCounters;
-import io.probekv.core.storage.StoredValues;
-import io.probekv.core.storage.StoreView;
-import io.probekv.core.expiry.PartitionedView;
 import io.probekv.core.expiry.PartitionTable;
+import io.probekv.core.expiry.PartitionedView;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.storage.StoreView;
+import io.probekv.core.storage.StoredValues;
+import io.probekv.core.stripe.StoredCounters;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.cluster.ShardSize;

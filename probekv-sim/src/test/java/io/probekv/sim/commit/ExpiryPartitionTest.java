@@ -3,16 +3,15 @@ package io.probekv.sim.commit;
 import static io.probekv.sim.cluster.SimTransaction.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.storage.StoreView;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
-import io.probekv.core.storage.StoreKeys;
-import io.probekv.core.storage.StoreView;
 import io.probekv.sim.cluster.SimConnection;
 import io.probekv.sim.cluster.SimServer;
 import java.util.ArrayList;
@@ -34,7 +33,9 @@ class ExpiryPartitionTest extends LostDiskFixture {
     simulator.runForMs(5000);
 
     assertThat(listStoredKeys(source)).isEmpty();
-    assertThat(listStoredKeys(target)).singleElement().matches(key -> key[0] > StoreKeys.DATA_PREFIX);
+    assertThat(listStoredKeys(target))
+        .singleElement()
+        .matches(key -> key[0] > StoreKeys.DATA_PREFIX);
     assertThat(target.getShard(1).readAppliedValue(firstKey)).isEqualTo(VALUE);
     simulator.runForMs(70_000);
     assertStoresAreEmpty();
@@ -97,23 +98,19 @@ class ExpiryPartitionTest extends LostDiskFixture {
     for (int index = 0; index < 3; index++) {
       commitWrite(observer, new Write.Put(Key.of(tag + index), VALUE, 3000));
     }
-    SimConnection connection = observer.openConnection(0);
-    List<ScanEntry> entries = new ArrayList<>();
+    TxnReply.Page firstPage = scanPage(tag, new byte[0], 1, 0);
+    simulator.runForMs(20_000);
+    replaceLeader(1);
 
-    for (byte[] cursor = {}; cursor != null; ) {
-      TxnOptions begin = cursor.length == 0 ? TxnOptions.READ_ONLY : null;
-      Reply reply =
-          cluster.awaitReply(
-              connection.sendRequest(new TxnRequest.Scan(1, begin, Key.of(tag), cursor, 1)));
-      entries.addAll(((TxnReply.Page) reply).entries());
-      cursor = ((TxnReply.Page) reply).nextCursor();
-      simulator.runForMs(20_000);
-      if (entries.size() == 1) {
-        replaceLeader(1);
-      }
-    }
+    TxnReply.Page rest = scanPage(tag, firstPage.nextCursor(), 10, firstPage.snapshotTimestamp());
 
-    assertThat(entries).hasSize(3);
+    assertThat(rest.entries()).hasSize(2);
+  }
+
+  private TxnReply.Page scanPage(String prefix, byte[] cursor, int limit, long resumedTimestamp) {
+    var scan = new TxnRequest.Scan(1, TxnOptions.READ_ONLY, Key.of(prefix), cursor, limit);
+    var request = new TxnRequest.LongScan(scan, resumedTimestamp);
+    return (TxnReply.Page) cluster.awaitReply(observer.openConnection(0).sendRequest(request));
   }
 
   private static CompletableFuture<Reply> readKey(

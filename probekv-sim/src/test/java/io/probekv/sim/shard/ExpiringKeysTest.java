@@ -1,7 +1,5 @@
 package io.probekv.sim.shard;
 
-import io.probekv.sim.disk.SimDisk;
-import io.probekv.sim.SimNetwork;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.expiry.ExpiringKeys;
@@ -15,7 +13,9 @@ import io.probekv.core.storage.StoreView;
 import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ValueKind;
+import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
+import io.probekv.sim.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;

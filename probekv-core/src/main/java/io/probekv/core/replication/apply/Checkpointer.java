@@ -1,6 +1,5 @@
 package io.probekv.core.replication.apply;
 
-import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.context.Timeouts;
 import io.probekv.core.replication.format.ReplicaRecord;
@@ -9,6 +8,7 @@ import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.core.replication.state.StoredState;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreBatch;
+import io.probekv.core.storage.StoreKeys;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

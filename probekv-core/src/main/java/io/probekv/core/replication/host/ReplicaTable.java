@@ -1,6 +1,5 @@
 package io.probekv.core.replication.host;
 
-import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.replication.KeyRanges;
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.context.HostContext;
@@ -10,6 +9,7 @@ import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.LogStore;
 import io.probekv.core.storage.StoreBatch;
+import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.cluster.Inventory.Content;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ShardInfo;

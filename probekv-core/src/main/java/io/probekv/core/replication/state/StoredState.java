@@ -1,10 +1,10 @@
 package io.probekv.core.replication.state;
 
-import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreBatch;
+import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.peer.LogPosition;
 import java.util.List;

@@ -1,14 +1,14 @@
 package io.probekv.core.replication.stream;
 
-import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.replication.KeyRanges;
 import io.probekv.core.replication.apply.AppliedState;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.core.replication.state.IncarnationFencing;
 import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.core.replication.state.StoredState;
-import io.probekv.core.replication.KeyRanges;
 import io.probekv.core.storage.KeyRange;
+import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.wire.WireWriter;

@@ -1,7 +1,5 @@
 package io.probekv.core.shard.state;
 
-import io.probekv.protocol.wire.ClusterVersions;
-import java.util.function.IntSupplier;
 import io.probekv.core.expiry.ExpiringKeys;
 import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.core.expiry.ExpiryHistory;
@@ -18,9 +16,11 @@ import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.feed.FeedStatus;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +88,8 @@ public final class ShardState {
             expiringKeys.getStore(),
             metadata.maxTimestamp(),
             metadata.cutoff(),
-            new RetainedSnapshots(expiringKeys.getStore(), shardId, ShardMetadata.DIRECTORY + "/scan"));
+            new RetainedSnapshots(
+                expiringKeys.getStore(), shardId, ShardMetadata.DIRECTORY + "/scan"));
     data.getStripeIndex().addKeys(metadata.stripedKeys());
     data.getStripeIndex().confirmStripes(metadata.confirmedStripes());
     applier = new WriteApplier(data, expiringKeys);
