@@ -86,3 +86,22 @@ tests:
         eval_time: 45m
         exp_samples:
           - {labels: '{alertname="ProbeKvShardWithoutLeader"}', value: 1}
+  # Server b leaves service discovery, and later a.
+  - interval: 1m
+    input_series:
+      - series: 'up{job="probekv",instance="a"}'
+        values: 1x40 stale
+      - series: 'up{job="probekv",instance="b"}'
+        values: 1x20 stale
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 20m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="ProbeKvServerMissing"}', value: 1}
+      - expr: count by (alertname) (ALERTS{severity="critical",alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="ProbeKvNoServers"}', value: 1}

@@ -9,6 +9,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
+      # A target that leaves service discovery has no series, so up never becomes 0. Removing a server fires this for an hour too.
+      - alert: ProbeKvServerMissing
+        expr: count(up{job="probekv"}) < max_over_time(min_over_time(count(up{job="probekv"})[5m:1m])[1h:1m])
+        for: 5m
+        labels: {severity: warning, scope: cluster}
+        annotations:
+          summary: "Service discovery lists fewer servers than within the last hour; run probekv status."
+      - alert: ProbeKvNoServers
+        expr: absent(up{job="probekv"})
+        for: 1m
+        labels: {severity: critical, scope: cluster}
+        annotations:
+          summary: "Service discovery lists no server."
       - alert: ProbeKvServerNotReady
         expr: probekv_ready == 0
         for: 5m

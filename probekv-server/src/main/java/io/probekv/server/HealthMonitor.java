@@ -126,7 +126,7 @@ final class HealthMonitor {
     if (!isRemoved && map.isRemoved(serverId)) {
       isRemoved = true;
       LOG.warn(
-          "Server {} was removed from the cluster and refuses transactions. Stop it once 'probekv remove' has finished; it can join again with an empty data directory",
+          "Server {} was removed from the cluster, and refuses transactions once its replicas have moved. Stop it once 'probekv remove' has finished; it can join again with an empty data directory",
           serverId);
     }
   }
@@ -198,7 +198,7 @@ final class HealthMonitor {
         return "shard " + groupId + " reports: " + replica.status().waitReason();
       }
     }
-    return "";
+    return status.startupWait();
   }
 
   private void refreshStatus() {

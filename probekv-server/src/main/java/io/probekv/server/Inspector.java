@@ -52,7 +52,9 @@ final class Inspector {
       List<SlowServer> slowServers,
       List<InspectReply.Replica> replicas,
       long mapVersion,
-      boolean isCutOffFromPlacement) {}
+      boolean isCutOffFromPlacement,
+      String startupWait,
+      int busyPercent) {}
 
   private final List<LoopContext> loops;
   private final List<Node> nodes;
@@ -95,7 +97,11 @@ final class Inspector {
                             .map(status -> describeReplica(nodes.get(loop.getLoopIndex()), status))
                             .toList(),
                         nodes.get(loop.getLoopIndex()).getRouter().getClusterMap().version(),
-                        nodes.get(loop.getLoopIndex()).isCutOffFromPlacement())))
+                        nodes.get(loop.getLoopIndex()).isCutOffFromPlacement(),
+                        loop.getLoopIndex() == 0
+                            ? nodes.get(0).getPlacement().describeStartupWait()
+                            : "",
+                        nodes.get(loop.getLoopIndex()).getPlacement().getBusyPercent())))
         .thenApply(this::mergeStatuses);
   }
 
@@ -132,7 +138,9 @@ final class Inspector {
         statuses.stream().flatMap(status -> status.slowServers().stream()).toList(),
         statuses.stream().flatMap(status -> status.replicas().stream()).toList(),
         statuses.stream().mapToLong(LoopStatus::mapVersion).min().orElseThrow(),
-        statuses.stream().anyMatch(LoopStatus::isCutOffFromPlacement));
+        statuses.stream().anyMatch(LoopStatus::isCutOffFromPlacement),
+        statuses.get(0).startupWait(),
+        statuses.stream().mapToInt(LoopStatus::busyPercent).sum() / statuses.size());
   }
 
   private static ReplicaStatus addVersionMismatches(ReplicaStatus status, PeerTransport transport) {

@@ -221,7 +221,6 @@ public final class Server {
             });
     // All nodes exist before any starts, and all have started before any loop ends its turn.
     Phaser barrier = new Phaser(loops.size() + 1);
-    WarmUp warmUp = new WarmUp();
     for (LoopContext context : loops) {
       ServerLoop loop = context.getLoop();
       loop.execute(
@@ -246,8 +245,9 @@ public final class Server {
             loop.attachReceiver(respPipelines.get(loop.getLoopIndex()).attachNode(node));
             loop.attachPrefetcher(node.getShardHost()::prefetchKeys);
             node.start();
-            if (!assignment.isBootstrapping()) {
-              warmUp.watchNode(loop, node);
+            if (loop.getLoopIndex() == 0) {
+              node.getPlacement()
+                  .setWarmUp(onDone -> WarmUp.startThread(() -> loop.execute(onDone)));
             }
             context.setMember(
                 new LoopContext.Member(

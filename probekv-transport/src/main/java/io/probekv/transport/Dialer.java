@@ -1,5 +1,6 @@
 package io.probekv.transport;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -29,19 +30,19 @@ public final class Dialer {
   }
 
   /**
-   * Returns the attempt that succeeded, or fails with the cause of the lookup or the last attempt.
-   * The result may complete on any thread.
+   * Returns the connected channel, or fails with the cause of the lookup or the last attempt. The
+   * result may complete on any thread.
    */
-  public CompletableFuture<ChannelFuture> dialHost(InetSocketAddress unresolved) {
+  public CompletableFuture<Channel> dialHost(InetSocketAddress unresolved) {
     return resolver
         .resolveHost(unresolved.getHostString())
         .thenComposeAsync(
             addresses -> tryAddress(addresses.iterator(), unresolved.getPort()), loop);
   }
 
-  private CompletableFuture<ChannelFuture> tryAddress(Iterator<InetAddress> addresses, int port) {
+  private CompletableFuture<Channel> tryAddress(Iterator<InetAddress> addresses, int port) {
     InetAddress address = addresses.next();
-    CompletableFuture<ChannelFuture> result = new CompletableFuture<>();
+    CompletableFuture<Channel> result = new CompletableFuture<>();
     ChannelFuture attempt = connector.apply(new InetSocketAddress(address, port));
     if (attempt == null) {
       return result;
@@ -50,7 +51,7 @@ public final class Dialer {
         unused -> {
           resolver.recordAttempt(address, attempt.isSuccess());
           if (attempt.isSuccess()) {
-            result.complete(attempt);
+            result.complete(attempt.channel());
           } else {
             result.completeExceptionally(attempt.cause());
           }

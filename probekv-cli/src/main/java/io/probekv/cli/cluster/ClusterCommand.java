@@ -39,7 +39,10 @@ public final class ClusterCommand {
     }
     ClusterSettings settings = options.toSettings(DEFAULT_BASE_PORT);
     if (LocalCluster.existsIn(directory)) {
-      System.out.println("Using the settings saved in " + directory.resolve(ClusterFile.NAME));
+      System.out.println(
+          "Using the settings saved in "
+              + directory.resolve(ClusterFile.NAME)
+              + "; --servers and all other options are ignored");
     }
     LocalCluster cluster = LocalCluster.openOrCreateDetached(directory, settings);
     cluster.startServers();

@@ -123,7 +123,8 @@ public record ServerReplies<R extends Reply>(
   /** Returns this, or throws if no server has answered. */
   public ServerReplies<R> requireReply() throws IOException {
     if (replies.isEmpty()) {
-      throw new IOException("no server answered: " + errors.values().iterator().next());
+      throw new IOException(
+          "the request failed on every server: " + errors.values().iterator().next());
     }
     return this;
   }

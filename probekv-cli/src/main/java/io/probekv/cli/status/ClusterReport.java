@@ -37,7 +37,8 @@ public record ClusterReport(
     List<ServerRow> servers,
     List<ShardHealth> shards,
     List<HotKeyRow> hotKeys,
-    List<BlockerRow> longBlockers) {
+    List<BlockerRow> longBlockers,
+    List<String> warnings) {
   /** A transaction that blocks others at this age makes the cluster unhealthy. */
   private static final long LONG_BLOCKER_MS = 5000;
 
@@ -52,7 +53,8 @@ public record ClusterReport(
 
   /**
    * One server. {@code problem} is empty if it is healthy. {@code warning} does not affect the
-   * cluster's health. {@code release} is null if it is down.
+   * cluster's health. {@code release} is null if it is down. {@code starting} means that it cannot
+   * lead at full speed yet.
    */
   public record ServerRow(
       int id,
@@ -60,6 +62,7 @@ public record ClusterReport(
       String address,
       ServerState state,
       boolean up,
+      boolean starting,
       @Nullable ReleaseInfo release,
       long uptimeS,
       int replicaCount,
@@ -162,7 +165,8 @@ public record ClusterReport(
         servers,
         merged,
         hotKeys,
-        longBlockers);
+        longBlockers,
+        warnings);
   }
 
   private static boolean isHealthy(
@@ -209,7 +213,8 @@ public record ClusterReport(
         servers,
         shards,
         findHotKeys(replicas, result.map()),
-        longBlockers);
+        longBlockers,
+        ZoneCapacity.listWarnings(result));
   }
 
   /** Turns the reply of a member that runs at another member's address into an error. */
@@ -251,6 +256,7 @@ public record ClusterReport(
           server.address(),
           server.state(),
           false,
+          false,
           null,
           0,
           0,
@@ -265,6 +271,7 @@ public record ClusterReport(
         server.address(),
         server.state(),
         true,
+        !status.startupWait().isEmpty(),
         status.version().release(),
         status.uptimeMs() / 1000,
         status.replicas().size(),
@@ -285,7 +292,7 @@ public record ClusterReport(
     }
     return hasPlacementLeader && status.isCutOffFromPlacement()
         ? "it cannot reach the placement group's leader"
-        : "";
+        : status.startupWait();
   }
 
   private static List<BlockerRow> findLongBlockers(List<InspectReply.Replica> replicas) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaderId 0 if no server reports that it leads
  * @param possibleLoss what its members have lost, if the group waits for {@code accept-loss}
  * @param size the leader's last measurement, or null if there is none
+ * @param remedy what an operator can do for an unavailable group, and null for any other
  */
 public record ShardHealth(
     int id,
@@ -29,7 +30,8 @@ public record ShardHealth(
     List<Integer> replicas,
     List<String> causes,
     @Nullable String possibleLoss,
-    @Nullable ShardSize size) {
+    @Nullable ShardSize size,
+    @Nullable String remedy) {
   /** A degraded group has a leader, and an unavailable one has none. */
   public enum State {
     HEALTHY,
@@ -95,7 +97,46 @@ public record ShardHealth(
         voters,
         causes,
         leader == null ? findPossibleLoss(voters, replicas) : null,
-        leader == null ? null : leader.size());
+        leader == null ? null : leader.size(),
+        state == State.UNAVAILABLE ? findRemedy(voters, replicas, causesByServer) : null);
+  }
+
+  private static String findRemedy(
+      List<Integer> voters,
+      List<InspectReply.Replica> replicas,
+      Map<Integer, String> causesByServer) {
+    List<ReplicaStatus> statuses =
+        replicas.stream()
+            .map(InspectReply.Replica::status)
+            .filter(status -> voters.contains(status.serverId()))
+            .toList();
+    List<Integer> failedIds = voters.stream().filter(causesByServer::containsKey).toList();
+    List<Integer> recoveringIds =
+        statuses.stream()
+            .filter(status -> status.role() == Role.RECOVERING)
+            .map(ReplicaStatus::serverId)
+            .toList();
+    if (findPossibleLoss(voters, replicas) != null) {
+      return "start its servers on their latest disks; if those are lost, restore a backup or run 'probekv accept-loss'";
+    }
+    if (statuses.stream().anyMatch(ReplicaStatus::isWaitingForClock)) {
+      return "start the servers whose time is awaited; or check the wall clocks, and run 'probekv trust-disk' for one running server";
+    }
+    if (failedIds.isEmpty()) {
+      return recoveringIds.isEmpty()
+          ? "check the network between servers " + voters
+          : "wait for servers "
+              + recoveringIds
+              + " to recover; if they do not, check the network between servers "
+              + voters;
+    }
+    String repair = "start, reconnect or free disk space on servers " + failedIds;
+    return recoveringIds.isEmpty()
+        ? repair + "; a server whose disk is lost starts on an empty directory"
+        : repair
+            + "; or run 'probekv trust-disk' for those of servers "
+            + recoveringIds
+            + " whose disk is neither new nor restored from a copy";
   }
 
   private static @Nullable String findPossibleLoss(

@@ -33,7 +33,8 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Option(
       names = "--check-shards",
-      description = "Exit with code 1 unless every shard is healthy, whatever servers are down.")
+      description =
+          "Exit with code 1 unless every shard is healthy and no server is still starting, whatever servers are down.")
   boolean checksShards;
 
   @Override
@@ -48,7 +49,9 @@ public final class StatusCommand implements Callable<Integer> {
       printLongBlockers(report);
       printHotKeys(report);
     }
-    boolean areShardsHealthy = report.shards().stream().allMatch(ShardHealth::isHealthy);
+    boolean areShardsHealthy =
+        report.shards().stream().allMatch(ShardHealth::isHealthy)
+            && report.servers().stream().noneMatch(ClusterReport.ServerRow::starting);
     return (checksHealth && !report.healthy()) || (checksShards && !areShardsHealthy) ? 1 : 0;
   }
 
@@ -69,6 +72,7 @@ public final class StatusCommand implements Callable<Integer> {
     if (report.clusterEpoch() > 0) {
       printLine("Cluster epoch %d, started by 'probekv accept-loss'", report.clusterEpoch());
     }
+    report.warnings().forEach(warning -> printLine("Warning: %s", warning));
     System.out.println();
     printLine(
         SERVER_ROW,
@@ -104,8 +108,13 @@ public final class StatusCommand implements Callable<Integer> {
               sizes.stream().mapToLong(ShardSize::sizeBytes).sum(),
               sizes.stream().anyMatch(ShardSize::isEstimated));
       printLine(
-          "Data in %d of %d shards: %s",
-          sizes.size(), report.shards().size() - 1, formatSize(total));
+          "Data in %d of %d shards: %s%s",
+          sizes.size(),
+          report.shards().size() - 1,
+          formatSize(total),
+          sizes.size() < report.shards().size() - 1
+              ? "; the others have no leader, or one that has not measured them yet"
+              : "");
     }
   }
 
@@ -133,6 +142,9 @@ public final class StatusCommand implements Callable<Integer> {
           shard.replicas(),
           shard.size() == null ? "" : formatSize(shard.size()) + "  ",
           String.join("; ", shard.causes()));
+      if (shard.remedy() != null) {
+        printLine("  Remedy: %s", shard.remedy());
+      }
     }
   }
 

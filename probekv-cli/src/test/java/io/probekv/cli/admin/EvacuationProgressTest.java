@@ -76,7 +76,9 @@ final class EvacuationProgressTest {
             List.of(),
             List.of(new InspectReply.Replica(replica, null, 0, null)),
             ownMapVersion,
-            false);
+            false,
+            "",
+            0);
     return new ServerReplies<>(newestMap, Map.of(1, status), Map.of());
   }
 }

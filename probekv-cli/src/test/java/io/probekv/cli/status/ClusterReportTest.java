@@ -62,6 +62,62 @@ final class ClusterReportTest {
   }
 
   @Test
+  void stoppedShardNamesTheServersToRepair() {
+    Map<Integer, InspectReply.Status> replies =
+        Map.of(1, createStatus(1, ReplicaStatus.Role.RECOVERING, List.of(), false));
+    ClusterReport report =
+        ClusterReport.fromReplies(new ServerReplies<>(MAP, replies, Map.of(2, "refused")));
+    assertThat(report.shards().get(1).remedy())
+        .contains("on servers [2]", "'probekv trust-disk' for those of servers [1]");
+    assertThat(createReport(ReplicaStatus.Role.CANDIDATE, 2).shards().get(1).remedy())
+        .isEqualTo("check the network between servers [1, 2]");
+    assertThat(createReport(ReplicaStatus.Role.LEADER, 2).shards().get(1).remedy()).isNull();
+  }
+
+  @Test
+  void loadThatNeedsEveryZoneGetsAWarning() {
+    assertThat(createLoadReport(50, "").warnings()).isEmpty();
+    assertThat(createLoadReport(90, "").warnings()).singleElement().asString().contains("90% busy");
+  }
+
+  @Test
+  void startingServerIsAProblemAndItsLoadIsNotCounted() {
+    ClusterReport report = createLoadReport(90, "starting: it is warming up");
+    assertThat(report.warnings()).isEmpty();
+    assertThat(report.servers())
+        .allMatch(server -> server.starting() && server.problem().contains("warming up"));
+  }
+
+  private static ClusterReport createLoadReport(int busyPercent, String startupWait) {
+    List<ServerInfo> servers =
+        IntStream.rangeClosed(1, 3)
+            .mapToObj(id -> new ServerInfo(id, "zone" + id, "db" + id + ":7400"))
+            .toList();
+    InspectReply.Version version = new InspectReply.Version(ReleaseInfo.getCurrent(), 3);
+    Map<Integer, InspectReply.Status> replies = new TreeMap<>();
+    for (ServerInfo server : servers) {
+      replies.put(
+          server.id(),
+          new InspectReply.Status(
+              server.id(),
+              version,
+              0,
+              0,
+              List.of(),
+              0,
+              false,
+              List.of(),
+              List.of(),
+              1,
+              false,
+              startupWait,
+              busyPercent));
+    }
+    ClusterMap map = new ClusterMap(0xab, 1, servers, MAP.shards(), VOTERS);
+    return ClusterReport.fromReplies(new ServerReplies<>(map, replies, Map.of()));
+  }
+
+  @Test
   void versionLineNamesMixedReleasesAndAPendingFinalization() {
     ReleaseInfo old = new ReleaseInfo("1.0.0", 1, 1);
     ReleaseInfo next = new ReleaseInfo("1.1.0", 1, 2);
@@ -82,7 +138,7 @@ final class ClusterReportTest {
       replies.put(
           serverId,
           new InspectReply.Status(
-              serverId, version, 0, 0, List.of(), 0, false, List.of(), List.of(), 1, false));
+              serverId, version, 0, 0, List.of(), 0, false, List.of(), List.of(), 1, false, "", 0));
     }
     return ClusterReport.fromReplies(new ServerReplies<>(MAP, replies, Map.of()))
         .describeVersions();
@@ -232,6 +288,8 @@ final class ClusterReportTest {
         List.of(new SlowServer(2, 45_000, 6_000)),
         List.of(new InspectReply.Replica(replica, stats, 0, null)),
         1,
-        false);
+        false,
+        "",
+        0);
   }
 }

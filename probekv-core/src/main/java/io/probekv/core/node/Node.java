@@ -144,7 +144,13 @@ public final class Node {
     placement.start(
         replicaHost,
         new ShardHostAdapter(shardHost),
-        () -> coordinator.startDraining(FailureReason.UNSPECIFIED, "was removed from the cluster"));
+        // Clients of release 1.1.0 recognize the reason by the end of the text.
+        () ->
+            coordinator.startDraining(
+                FailureReason.SHUTTING_DOWN, "was removed from the cluster, and is shutting down"));
+    if (context.isBootstrapping && loop.getLoopIndex() == 0) {
+      placement.skipStartup();
+    }
     if (context.isBootstrapping) {
       clock.startInNewCluster();
     } else {
@@ -202,6 +208,10 @@ public final class Node {
   /** Returns the version whose messages and formats may be written. Any thread may call it. */
   public int getClusterVersion() {
     return context.activeVersion.getClusterVersion();
+  }
+
+  public Placement getPlacement() {
+    return placement;
   }
 
   /** See {@link Placement#getSlowServers}. */

@@ -26,6 +26,11 @@ public interface ClusterView {
     return List.of();
   }
 
+  /** Returns whether placement knows {@code serverId} as slow or starting. */
+  default boolean isUnfitLeader(int serverId) {
+    return false;
+  }
+
   /** Returns null if the map lacks {@code groupId}. */
   default @Nullable EmptyGroup createEmptyGroup(int groupId) {
     return null;

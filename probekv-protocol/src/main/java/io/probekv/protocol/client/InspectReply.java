@@ -22,6 +22,8 @@ public sealed interface InspectReply extends Reply {
    *
    * @param mapVersion the oldest map version of its loops
    * @param isCutOffFromPlacement whether no placement leader answers its reports
+   * @param startupWait why it cannot lead at full speed since its start, or the empty string
+   * @param busyPercent the mean utilization of its loops in the last second
    */
   @Tag(64)
   record Status(
@@ -35,7 +37,9 @@ public sealed interface InspectReply extends Reply {
       List<SlowServer> slowServers,
       List<Replica> replicas,
       @Since(value = ClusterVersions.SECOND, ignorable = true) long mapVersion,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean isCutOffFromPlacement)
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean isCutOffFromPlacement,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) String startupWait,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) int busyPercent)
       implements InspectReply {}
 
   /** A server's binary, and the cluster version that it has saved, or 0 before it has joined. */

@@ -108,6 +108,8 @@ public sealed interface PlacementMessage extends PeerMessage {
    * @param isStopping whether it accepts no leaders or replicas, as during a shutdown or with a
    *     full disk
    * @param sender set if the sender's map is from before a loss, which may have included its join
+   * @param isStarting whether it is catching up or warming up after its start
+   * @param isReturning whether it has done so, and is not ready until its leaderships are back
    */
   @Tag(164)
   record ServerReport(
@@ -117,7 +119,9 @@ public sealed interface PlacementMessage extends PeerMessage {
       boolean isStopping,
       List<LoopReport> loops,
       @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
-          @Nullable ServerInfo sender)
+          @Nullable ServerInfo sender,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean isStarting,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean isReturning)
       implements PlacementMessage {
     public List<GroupReport> listGroups() {
       return loops.stream().flatMap(loop -> loop.ledGroups().stream()).toList();
@@ -129,13 +133,18 @@ public sealed interface PlacementMessage extends PeerMessage {
    * lacks.
    *
    * @param downtimes those of the silent servers, if the receiver could become the next leader
+   * @param isClusterBusy whether the mean loop is too busy for a leader that has not warmed up
+   * @param awaitsLeaderships whether the receiver has yet to get its share after its start
    */
   @Tag(165)
   record ReportAccepted(
       List<MapDelta> deltas,
       List<SlowServer> slowServers,
       @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
-          List<Downtime> downtimes)
+          List<Downtime> downtimes,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) List<Integer> startingServerIds,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean isClusterBusy,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean awaitsLeaderships)
       implements PlacementMessage {}
 
   /** The part of a silent server's rebuild delay that has passed. */

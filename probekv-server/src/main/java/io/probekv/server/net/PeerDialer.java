@@ -46,11 +46,9 @@ final class PeerDialer {
         new Dialer(HostResolver.SYSTEM, loop, this::connectSocket)
             .dialHost(unresolved)
             .whenComplete(
-                (attempt, failure) ->
+                (channel, failure) ->
                     loop.execute(
-                        failure == null
-                            ? () -> secureChannel(attempt.channel(), unresolved)
-                            : onFailed));
+                        failure == null ? () -> secureChannel(channel, unresolved) : onFailed));
   }
 
   private ChannelFuture connectSocket(InetSocketAddress address) {

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The certificates and the key in a server's {@code --tls-dir} at one time.
  *
- * @param expirySeconds the Unix time at which the server's or the authority's certificate expires
+ * @param expirySeconds the Unix time at which the server's certificate or one of its issuers
+ *     expires
  */
 record ServerCredentials(
     SslContext acceptContext,
@@ -47,13 +48,14 @@ record ServerCredentials(
     List<X509Certificate> chain = readCertificates(certificateFile);
     List<X509Certificate> authorities = readCertificates(authorityFile);
     X509Certificate issuer = findIssuer(chain, authorities);
-    long expiryMs =
-        Math.min(
-            chain.get(0).getNotAfter().toInstant().toEpochMilli(),
-            Objects.requireNonNullElse(issuer, authorities.get(0))
-                .getNotAfter()
-                .toInstant()
-                .toEpochMilli());
+    long expiryMs = getExpiryMs(Objects.requireNonNullElse(issuer, authorities.get(0)));
+    // Certificates beyond a trusted authority, such as a cross-signed root, are not verified.
+    for (X509Certificate certificate : chain) {
+      expiryMs = Math.min(expiryMs, getExpiryMs(certificate));
+      if (findIssuer(List.of(certificate), authorities) != null) {
+        break;
+      }
+    }
     JdkSslContext dialContext = ClientTls.loadContext(directory);
     requireMatchingKey(certificateFile, keyFile);
     return new ServerCredentials(
@@ -67,6 +69,10 @@ record ServerCredentials(
         chain,
         authorities,
         expiryMs / 1000);
+  }
+
+  private static long getExpiryMs(X509Certificate certificate) {
+    return certificate.getNotAfter().toInstant().toEpochMilli();
   }
 
   boolean hasExpired() {

@@ -12,19 +12,18 @@ final class DiskSpace {
   private static final long MAX_RESERVE_BYTES = 256 << 20;
 
   private final FileStore fileStore;
-  private final long totalBytes;
-  private final long reserveBytes;
+  private volatile long totalBytes;
   private volatile long freeBytes;
 
   DiskSpace(Path directory) throws IOException {
     fileStore = Files.getFileStore(directory);
-    totalBytes = fileStore.getTotalSpace();
-    reserveBytes = Math.min(MAX_RESERVE_BYTES, totalBytes / 8);
     refreshFreeBytes();
   }
 
   void refreshFreeBytes() {
     try {
+      // A volume can be resized while it is mounted.
+      totalBytes = fileStore.getTotalSpace();
       freeBytes = fileStore.getUsableSpace();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -40,11 +39,15 @@ final class DiskSpace {
   }
 
   boolean isFull() {
-    return freeBytes < reserveBytes;
+    return freeBytes < getReserveBytes();
   }
 
   boolean isLow() {
-    return freeBytes < 2 * reserveBytes;
+    return freeBytes < 2 * getReserveBytes();
+  }
+
+  private long getReserveBytes() {
+    return Math.min(MAX_RESERVE_BYTES, totalBytes / 8);
   }
 
   /**

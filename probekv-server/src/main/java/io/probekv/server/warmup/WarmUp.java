@@ -1,11 +1,6 @@
 package io.probekv.server.warmup;
 
-import io.probekv.core.node.Node;
-import io.probekv.core.runtime.Loop;
-import io.probekv.core.shard.Shard;
-import io.probekv.core.shard.ShardHost;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,25 +11,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-  private static final long CHECK_INTERVAL_MS = 500;
-  private static final int CHECK_COUNT = 20;
-
-  /**
-   * A loop that applies fewer commits between two checks could also lead them without compiled
-   * code.
-   */
-  private static final int MIN_COMMITS_PER_CHECK = 1000;
-
   private static final int COMMIT_COUNT = 12_000;
-
-  /**
-   * The log is replayed first. With the timeout, this ends before placement assigns leaderships.
-   */
-  private static final long START_DELAY_MS = 3000;
-
   private static final long TIMEOUT_MS = 6000;
 
-  private final AtomicBoolean isDecided = new AtomicBoolean();
+  private WarmUp() {}
 
   /**
    * Loads and links the classes that a node needs to start and commit. Otherwise its loop would do
@@ -44,39 +24,20 @@ public final class WarmUp {
     runTask(() -> WarmUpCluster.runTransactions(/* commitCount= */ 1, TIMEOUT_MS));
   }
 
-  /**
-   * Starts the warm-up, once a server, if {@code node} becomes busy within 10 s and before it leads
-   * a shard. Runs on {@code loop}.
-   */
-  public void watchNode(Loop loop, Node node) {
-    scheduleCheck(loop, node.getShardHost(), CHECK_COUNT);
-  }
-
-  private void scheduleCheck(Loop loop, ShardHost host, int remainingCheckCount) {
-    if (remainingCheckCount == 0) {
-      return;
-    }
-    long previousCount = countCommits(host);
-    loop.schedule(
-        CHECK_INTERVAL_MS,
-        () -> {
-          if (countCommits(host) - previousCount < MIN_COMMITS_PER_CHECK) {
-            scheduleCheck(loop, host, remainingCheckCount - 1);
-          } else if (!isDecided.getAndSet(true)
-              && host.getShards().stream().noneMatch(Shard::isLeader)) {
-            Thread thread = new Thread(() -> runTask(WarmUp::runCluster), "warm-up");
-            thread.setDaemon(true);
-            thread.start();
-          }
-        });
-  }
-
-  private static long countCommits(ShardHost host) {
-    return host.getShards().stream().mapToLong(shard -> shard.getStats().commitCount()).sum();
+  /** Starts the warm-up on its own thread, which then runs {@code onFinished}. */
+  public static void startThread(Runnable onFinished) {
+    Thread thread =
+        new Thread(
+            () -> {
+              runTask(WarmUp::runCluster);
+              onFinished.run();
+            },
+            "warm-up");
+    thread.setDaemon(true);
+    thread.start();
   }
 
   private static void runCluster() throws ExecutionException, InterruptedException {
-    Thread.sleep(START_DELAY_MS);
     LOG.info("Warming up on three in-memory nodes");
     boolean isComplete = WarmUpCluster.runTransactions(COMMIT_COUNT, TIMEOUT_MS);
     LOG.info(

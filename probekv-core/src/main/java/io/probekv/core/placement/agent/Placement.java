@@ -28,6 +28,7 @@ import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.PlacementMessage.GroupReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -49,6 +50,8 @@ public final class Placement implements ClusterView, ReplicaListener {
   private @Nullable ServerPlacement server;
   private @Nullable ReplicaHost replicas;
   private @Nullable ReplicaAgent agent;
+  private Set<Integer> unfitServerIds = Set.of();
+  private boolean isStartupPending = true;
   private boolean isScanScheduled;
 
   /**
@@ -103,19 +106,45 @@ public final class Placement implements ClusterView, ReplicaListener {
     return server != null && server.getClient().isCutOff();
   }
 
+  /** Returns why this server cannot lead at full speed yet, or the empty string. For loop 0. */
+  public String describeStartupWait() {
+    return getServer().getClient().getStartup().describeWait();
+  }
+
+  /** Sets what compiles a leader's code, and then runs its argument on this loop. For loop 0. */
+  public void setWarmUp(Consumer<Runnable> warmUp) {
+    getServer().getClient().getStartup().setWarmUp(warmUp);
+  }
+
+  /** Makes this server ready at once, because it founds a cluster. For loop 0. */
+  public void skipStartup() {
+    getServer().getClient().getStartup().finish();
+  }
+
+  public int getBusyPercent() {
+    return meter.getBusyPercent();
+  }
+
+  @Override
+  public boolean isUnfitLeader(int serverId) {
+    return unfitServerIds.contains(serverId);
+  }
+
   /** Opens the placement group's state machine, on loop 0. */
   public StateMachine openGroup(Store store, ReplicatedLog log, PlacementSettings settings) {
     return getServer().openGroup(store, log, settings);
   }
 
   /**
-   * Starts the periodic work. {@code onRemoving} runs repeatedly once this server is being removed.
+   * Starts the periodic work. {@code onRemoved} runs repeatedly once this server is being removed
+   * and has no replica left. Until then, clients may know no other server for its shards.
    */
-  public void start(ReplicaHost replicaHost, LocalShards shards, Runnable onRemoving) {
+  public void start(ReplicaHost replicaHost, LocalShards shards, Runnable onRemoved) {
     replicas = replicaHost;
-    agent = new ReplicaAgent(loop, replicaHost, shards, router);
+    agent = new ReplicaAgent(loop, replicaHost, shards, router, this::isUnfitLeader);
     loop.setEpochId(router.getClusterMap().getEpochId());
-    loop.schedule(loop.getRandom().nextLong(1, TICK_MS), () -> tick(onRemoving));
+    CatchUpMonitor monitor = new CatchUpMonitor(loop, replicaHost, shards);
+    loop.schedule(loop.getRandom().nextLong(1, TICK_MS), () -> tick(monitor, onRemoved));
   }
 
   public void handleMessage(int from, PlacementMessage message) {
@@ -231,18 +260,46 @@ public final class Placement implements ClusterView, ReplicaListener {
     }
   }
 
-  private void tick(Runnable onRemoving) {
-    if (router.getClusterMap().isRemoved(loop.getServerId())) {
-      onRemoving.run();
+  private void tick(CatchUpMonitor monitor, Runnable onRemoved) {
+    ClusterMap map = router.getClusterMap();
+    if (map.isRemoved(loop.getServerId()) && !map.hasReplicaOn(loop.getServerId())) {
+      onRemoved.run();
     }
-    loop.schedule(TICK_MS, () -> tick(onRemoving));
+    loop.schedule(TICK_MS, () -> tick(monitor, onRemoved));
     meter.tick();
     if (agent != null) {
       agent.createMissingReplicas();
     }
     scanReplicas();
+    if (isStartupPending) {
+      reportProgress(monitor.measureProgress(map));
+    }
     if (loop.getLoopIndex() == 0) {
       getServer().tick(isDiskFull.getAsBoolean());
+      publishServerState(getServer().getClient());
+    }
+  }
+
+  private void reportProgress(CatchUpMonitor.Progress progress) {
+    int loopIndex = loop.getLoopIndex();
+    runOnFirstLoop(first -> first.getClient().getStartup().recordProgress(loopIndex, progress));
+  }
+
+  /** Copies what only loop 0 learns to all loops, if it has changed. */
+  private void publishServerState(PlacementClient client) {
+    Set<Integer> serverIds = client.getUnfitServerIds();
+    boolean isPending = client.getStartup().needsProgress();
+    if (serverIds.equals(unfitServerIds) && isPending == isStartupPending) {
+      return;
+    }
+    for (int i = 0; i < loop.getLoopCount(); i++) {
+      Placement sibling = placementsByLoop.apply(i);
+      loop.runOnLoop(
+          i,
+          () -> {
+            sibling.unfitServerIds = serverIds;
+            sibling.isStartupPending = isPending;
+          });
     }
   }
 

@@ -19,6 +19,9 @@ import io.probekv.protocol.peer.PlacementMessage.ResourceWaits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Sends a server's reports to the placement leader from loop 0. The answers carry the map's
@@ -35,6 +38,8 @@ final class PlacementClient {
   private final ActiveVersion activeVersion;
   private final List<LoopReport> loopReports;
   private final long startMs;
+  private final ServerStartup startup;
+  private Set<Integer> unfitServerIds = Set.of();
   private long nextReportMs;
   private int lastRecipientId;
   private int unansweredCount;
@@ -54,6 +59,16 @@ final class PlacementClient {
                 loop.getLoopCount(),
                 new LoopReport(0, false, ResourceWaits.NONE, List.of(), List.of())));
     startMs = loop.getMonotonicMs();
+    startup = new ServerStartup(loop);
+  }
+
+  ServerStartup getStartup() {
+    return startup;
+  }
+
+  /** Returns the servers that are slow or starting. */
+  Set<Integer> getUnfitServerIds() {
+    return unfitServerIds;
   }
 
   List<SlowServer> getSlowServers() {
@@ -83,6 +98,11 @@ final class PlacementClient {
 
   void tick(boolean hasFullDisk) {
     isDiskFull = hasFullDisk;
+    startup.tick(
+        loopReports.stream()
+            .flatMap(report -> report.ledGroups().stream())
+            .anyMatch(led -> led.group().id() != PLACEMENT_GROUP_ID),
+        isCutOff());
     if (loop.getMonotonicMs() >= nextReportMs || (isReportRequested && unansweredCount == 0)) {
       if (unansweredCount > 0) {
         router.suspectPlacementLeader(lastRecipientId);
@@ -105,7 +125,9 @@ final class PlacementClient {
             List.copyOf(loopReports),
             LossEpochs.decodeEpoch(map.version()) < LossEpochs.getEpoch(map.placementGroup().term())
                 ? map.findServer(loop.getServerId())
-                : null));
+                : null,
+            startup.isStarting(),
+            startup.isReturning()));
     isReportRequested = false;
     unansweredCount++;
     nextReportMs =
@@ -126,6 +148,12 @@ final class PlacementClient {
     serverMap.applyDeltas(accepted.deltas());
     router.recordLeader(PLACEMENT_GROUP_ID, from);
     slowServers = accepted.slowServers();
+    unfitServerIds =
+        Stream.concat(
+                slowServers.stream().map(SlowServer::serverId),
+                accepted.startingServerIds().stream())
+            .collect(Collectors.toUnmodifiableSet());
+    startup.handleAccepted(accepted);
     unansweredCount = 0;
     long intervalMs = ReportIntervals.getReportIntervalMs(serverMap.getMap());
     nextReportMs =

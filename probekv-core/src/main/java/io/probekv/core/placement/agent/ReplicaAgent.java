@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ final class ReplicaAgent {
   private final ReplicaHost replicas;
   private final LocalShards shards;
   private final MapRouter router;
+  private final IntPredicate isUnfitLeader;
   private final Map<Integer, Target> targets = new TreeMap<>();
   private final Map<Integer, RateMeter> rateMeters = new HashMap<>();
   private final Map<Integer, Long> orphanedSinceMs = new HashMap<>();
@@ -55,7 +57,13 @@ final class ReplicaAgent {
   private final Interval missingCheckInterval = new Interval(MISSING_CHECK_INTERVAL_MS);
   private Set<Integer> missingGroupIds = Set.of();
 
-  ReplicaAgent(Loop loop, ReplicaHost replicas, LocalShards shards, MapRouter router) {
+  ReplicaAgent(
+      Loop loop,
+      ReplicaHost replicas,
+      LocalShards shards,
+      MapRouter router,
+      IntPredicate isUnfitLeader) {
+    this.isUnfitLeader = isUnfitLeader;
     this.loop = loop;
     this.replicas = replicas;
     this.shards = shards;
@@ -231,6 +239,8 @@ final class ReplicaAgent {
       return;
     }
     if (surplusVoterId == status.serverId()) {
+      // The sort is stable, so the last of the fit voters succeeds.
+      currentTargets.sort(Comparator.comparing(id -> !isUnfitLeader.test(id)));
       replicas.transferLeadership(status.groupId(), currentTargets.get(currentTargets.size() - 1));
     } else {
       replicas.removeMember(status.groupId(), surplusVoterId);

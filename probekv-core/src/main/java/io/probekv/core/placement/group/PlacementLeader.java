@@ -50,6 +50,8 @@ public final class PlacementLeader {
   private final Map<Integer, ShardInfo> unrecordedGroups = new TreeMap<>();
   private final Map<Integer, Long> deletionMsByServer = new TreeMap<>();
   private long lastPlanMs;
+  private List<Integer> startingServerIds = List.of();
+  private boolean isClusterBusy;
 
   PlacementLeader(
       Loop loop, PlacementGroup group, PlacementSettings settings, List<Downtime> downtimes) {
@@ -93,7 +95,10 @@ public final class PlacementLeader {
         new ReportAccepted(
             deltas == null ? List.of() : deltas,
             loadPlanner.getSlowServers(),
-            map.placementGroup().hasMember(from) ? reports.listDowntimes() : List.of()));
+            map.placementGroup().hasMember(from) ? reports.listDowntimes() : List.of(),
+            startingServerIds,
+            isClusterBusy,
+            loadPlanner.awaitsLeaderships(map, from)));
   }
 
   /**
@@ -246,6 +251,8 @@ public final class PlacementLeader {
   }
 
   private void planActions(ClusterMap map, long elapsedMs) {
+    startingServerIds = reports.listStartingServerIds();
+    isClusterBusy = reports.isClusterBusy();
     LoadModel load = new LoadModel(map, reports, actions, settings.balance());
     new RepairPlanner(map, reports, actions, load).planRepairs();
     if (settings.isBalancingEnabled()) {

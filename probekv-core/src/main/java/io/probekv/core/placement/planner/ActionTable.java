@@ -26,6 +26,9 @@ public final class ActionTable {
   private static final long MOVE_TIMEOUT_MS = 30 * 60_000;
   private static final long TRANSFER_TIMEOUT_MS = 3_000;
 
+  /** A returning server's share bounds the transfers to it, so they cannot oscillate. */
+  private static final double RETURNING_TRANSFER_COST = 0.25;
+
   /** The budget of transfers holds this many seconds' worth. */
   private static final int TRANSFER_BURST_SECONDS = 4;
 
@@ -141,7 +144,7 @@ public final class ActionTable {
         group.leaderHint(),
         targetServerId,
         reason);
-    transferBudget--;
+    transferBudget -= reports.isReturning(targetServerId) ? RETURNING_TRANSFER_COST : 1;
     transfers.put(
         group.id(),
         new Transfer(group.term(), targetServerId, loop.getMonotonicMs() + TRANSFER_TIMEOUT_MS));

@@ -42,7 +42,12 @@ final class EvacuationPlanner {
   void planEvacuations() {
     for (ShardInfo shard : map.shards()) {
       if (detector.isSlow(shard.leaderHint())) {
-        transferLeadership(shard, id -> true, "its leader is slow");
+        // With one voter away, the receiver would lead for all three.
+        boolean hasAllVoters = shard.replicas().stream().allMatch(this::canLead);
+        transferLeadership(
+            shard,
+            id -> !reports.isStarting(id) && (hasAllVoters || reports.isHalfIdle(id)),
+            "its leader is slow");
       }
       replaceSlowQuorumMember(shard);
     }
@@ -57,6 +62,10 @@ final class EvacuationPlanner {
                 Collectors.toList()))
         .values()
         .forEach(this::evacuateLoop);
+  }
+
+  private boolean canLead(int serverId) {
+    return reports.isUp(serverId) && !reports.isStarting(serverId);
   }
 
   private boolean isLedByBottleneck(ShardInfo shard) {

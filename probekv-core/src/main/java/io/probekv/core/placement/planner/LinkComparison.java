@@ -114,9 +114,9 @@ final class LinkComparison {
     double delayExcess =
         Statistics.computeMedian(links.stream().mapToDouble(this::computeDelayExcess))
             / delayAllowance;
-    return new SlownessScore(latencyExcess, "append latency", latencyMicros, referenceMicros)
+    return new SlownessScore(latencyExcess, "append latency", latencyMicros, referenceMicros, "")
         .selectWorse(
-            new SlownessScore(delayExcess, "constant delay", latencyMicros, referenceMicros));
+            new SlownessScore(delayExcess, "constant delay", latencyMicros, referenceMicros, ""));
   }
 
   /** A delay of less than half of a long link's round trip is not worth an evacuation. */
@@ -146,10 +146,10 @@ final class LinkComparison {
     }
     List<Link> links = new ArrayList<>();
     for (Server leader : servers.values()) {
-      for (LoopReport report : reports.getLoopReports(leader.info().id())) {
+      for (LoopReport report : reports.getMeasurements(leader.info().id())) {
         for (PeerLatency latency : report.latencies()) {
           Server follower = servers.get(latency.serverId());
-          if (follower != null) {
+          if (follower != null && reports.isMeasurable(latency.serverId())) {
             Link link = new Link(leader.info(), follower.info(), latency);
             leader.outgoingLinks().add(link);
             follower.incomingLinks().add(link);

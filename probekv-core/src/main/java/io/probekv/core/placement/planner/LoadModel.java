@@ -208,12 +208,14 @@ public final class LoadModel {
                 .thenComparingDouble(getRelativeLoad));
   }
 
+  long countLeaderships(int serverId) {
+    return getShards(serverId).stream()
+        .filter(shard -> actions.getPlannedLeader(shard) == serverId)
+        .count();
+  }
+
   private double countLeadershipsPerLoop(int serverId) {
-    return (double)
-            getShards(serverId).stream()
-                .filter(shard -> actions.getPlannedLeader(shard) == serverId)
-                .count()
-        / reports.getLoopCount(serverId);
+    return (double) countLeaderships(serverId) / reports.getLoopCount(serverId);
   }
 
   /**

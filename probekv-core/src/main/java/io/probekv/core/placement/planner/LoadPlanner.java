@@ -8,9 +8,11 @@ import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.cluster.SlowServer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,6 +40,9 @@ public final class LoadPlanner {
   private final PlacementSettings.Balance settings;
   private final boolean isEnabled;
 
+  /** The returning servers to which the last plan had nothing to give. */
+  private final Set<Integer> settledServerIds = new HashSet<>();
+
   public LoadPlanner(
       Loop loop, ReportTable reports, ActionTable actions, PlacementSettings settings) {
     this.reports = reports;
@@ -49,6 +54,14 @@ public final class LoadPlanner {
 
   public List<SlowServer> getSlowServers() {
     return detector.getSlowServers();
+  }
+
+  /** Returns whether {@code serverId} has started, and may yet get leaderships for balance. */
+  public boolean awaitsLeaderships(ClusterMap map, int serverId) {
+    return isEnabled
+        && map.isActive(serverId)
+        && (reports.isStarting(serverId)
+            || (reports.isReturning(serverId) && !settledServerIds.contains(serverId)));
   }
 
   /** Makes one plan, {@code elapsedMs} after the previous one. */
@@ -68,7 +81,49 @@ public final class LoadPlanner {
                 Collectors.groupingBy(
                     ServerInfo::zone, Collectors.mapping(ServerInfo::id, Collectors.toList())));
     serverIdsByZone.values().forEach(serverIds -> balanceReplicas(serverIds, load));
+    settledServerIds.clear();
+    for (ServerInfo server : map.servers()) {
+      if (reports.isReturning(server.id()) && isAvailable(server.id())) {
+        returnLeaderships(server.id(), load);
+      }
+    }
     balanceLeaderships(map, load);
+  }
+
+  /**
+   * Doubles the leaderships of a returning server, lightest first. Its cooldown lets each step show
+   * whether it is slow, before the next.
+   */
+  private void returnLeaderships(int serverId, LoadModel load) {
+    long maxCount = Math.max(1, load.countLeaderships(serverId));
+    for (int count = 0; count < maxCount; count++) {
+      List<Candidate> candidates =
+          load.getShards(serverId).stream()
+              .filter(shard -> actions.getPlannedLeader(shard) != serverId)
+              .filter(shard -> !load.leadsDominantShard(serverId, shard))
+              .map(shard -> createTransfer(shard, actions.getPlannedLeader(shard), serverId, load))
+              .filter(candidate -> candidate.gain() >= settings.minCooldownGain())
+              .toList();
+      if (candidates.isEmpty() && count == 0) {
+        settledServerIds.add(serverId);
+      }
+      Optional<Candidate> best =
+          candidates.stream()
+              .filter(candidate -> !actions.hasAction(candidate.shard().id()))
+              .filter(candidate -> reports.getCurrentVoters(candidate.shard()).contains(serverId))
+              .max(Comparator.comparingDouble(Candidate::gain));
+      if (best.isEmpty() || !actions.canStartTransfer()) {
+        return;
+      }
+      new ActionStarter(actions, load)
+          .startTransfer(best.get().shard(), serverId, "its receiver has returned");
+    }
+  }
+
+  private static Candidate createTransfer(
+      ShardInfo shard, int senderId, int receiverId, LoadModel load) {
+    return new Candidate(
+        shard, senderId, receiverId, load.computeTransferGain(shard, senderId, receiverId));
   }
 
   /**
@@ -106,9 +161,7 @@ public final class LoadPlanner {
     int leaderId = shard.leaderHint();
     return reports.getCurrentVoters(shard).stream()
         .filter(id -> id != leaderId)
-        .map(
-            id ->
-                new Candidate(shard, leaderId, id, load.computeTransferGain(shard, leaderId, id)));
+        .map(id -> createTransfer(shard, leaderId, id, load));
   }
 
   /** Moves at most one replica from each server of a zone, starting with the busiest. */

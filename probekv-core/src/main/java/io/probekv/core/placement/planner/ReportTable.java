@@ -56,6 +56,9 @@ public final class ReportTable {
     /** The first report since the server was last down, as this placement leader saw it. */
     long upSinceMs;
 
+    /** Until then, the reports may include the time in which the server was starting. */
+    long measurableFromMs;
+
     long cooldownEndMs;
     boolean isUp;
     boolean isActive;
@@ -112,6 +115,7 @@ public final class ReportTable {
   /** Until the first reports are due, every zone seems to be down. */
   private final long startMs;
 
+  private long reportIntervalMs;
   private double medianPercent;
   private boolean hasSpareCapacity;
 
@@ -154,7 +158,10 @@ public final class ReportTable {
       server.costRatios = new double[report.loops().size()];
       Arrays.fill(server.costRatios, 1);
     }
-    if (report.loops().stream().anyMatch(LoopReport::isSaturated)) {
+    if (report.isStarting()) {
+      server.measurableFromMs = server.reportMs + 2 * LoopMeter.WINDOW_MS + reportIntervalMs;
+    }
+    if (!report.isStarting() && report.loops().stream().anyMatch(LoopReport::isSaturated)) {
       server.saturatedSinceMs = Math.min(server.saturatedSinceMs, server.reportMs);
       server.recentlySaturatedUntilMs = server.reportMs + settings.balance().cooldownMs();
     } else {
@@ -193,6 +200,7 @@ public final class ReportTable {
   public void updateLiveness(ClusterMap map) {
     long nowMs = loop.getMonotonicMs();
     long timeoutMs = getLivenessTimeoutMs(map);
+    reportIntervalMs = ReportIntervals.getReportIntervalMs(map);
     servers.keySet().removeIf(id -> map.findServer(id) == null);
     Map<String, List<ServerEntry>> serversByZone = new TreeMap<>();
     for (ServerInfo info : map.servers()) {
@@ -235,7 +243,7 @@ public final class ReportTable {
             && saturatedCount <= Math.max(1, settings.detection().maxSlowShare() * servers.size());
     servers.forEach(
         (serverId, server) -> {
-          List<LoopReport> loops = getLoopReports(serverId);
+          List<LoopReport> loops = getMeasurements(serverId);
           server.isOverloaded = false;
           for (int index = 0; index < loops.size(); index++) {
             double loadRatio = load.getLoadRatio(serverId, index);
@@ -312,6 +320,47 @@ public final class ReportTable {
     return server.isUp && server.report != null ? server.report.loops() : List.of();
   }
 
+  /** Returns whether the server's latency and utilization say anything about its speed. */
+  boolean isMeasurable(int serverId) {
+    return loop.getMonotonicMs() >= getServer(serverId).measurableFromMs;
+  }
+
+  /** Like {@link #getLoopReports}, but returns none unless the server {@link #isMeasurable}. */
+  List<LoopReport> getMeasurements(int serverId) {
+    return isMeasurable(serverId) ? getLoopReports(serverId) : List.of();
+  }
+
+  boolean isStarting(int serverId) {
+    ServerEntry server = getServer(serverId);
+    return server.report != null && server.report.isStarting();
+  }
+
+  boolean isReturning(int serverId) {
+    ServerEntry server = getServer(serverId);
+    return server.report != null && server.report.isReturning();
+  }
+
+  public List<Integer> listStartingServerIds() {
+    return servers.keySet().stream().filter(id -> isUp(id) && isStarting(id)).sorted().toList();
+  }
+
+  /** Compares the mean loop's current rate with {@link LoopMeter#BUSY_COMMITS_PER_SECOND}. */
+  public boolean isClusterBusy() {
+    List<LoopReport> loops =
+        servers.keySet().stream().flatMap(id -> getLoopReports(id).stream()).toList();
+    long appliedRate =
+        loops.stream()
+            .flatMap(report -> report.ledGroups().stream())
+            .mapToLong(led -> Math.max(0, led.commitsPerSecond()) * led.group().replicas().size())
+            .sum();
+    return appliedRate > LoopMeter.BUSY_COMMITS_PER_SECOND * loops.size();
+  }
+
+  /** Returns whether the server could carry twice its load. */
+  boolean isHalfIdle(int serverId) {
+    return getMaxBusyPercent(serverId) <= 50;
+  }
+
   boolean isUp(int serverId) {
     return getServer(serverId).isUp;
   }
@@ -338,6 +387,7 @@ public final class ReportTable {
     ServerEntry server = getServer(serverId);
     return canReceiveReplicas(serverId)
         && server.report != null
+        && !server.report.isStarting()
         && Math.min(server.report.uptimeMs(), loop.getMonotonicMs() - server.upSinceMs)
             >= settings.warmUpMs();
   }

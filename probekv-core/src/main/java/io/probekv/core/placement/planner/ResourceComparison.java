@@ -32,7 +32,7 @@ final class ResourceComparison {
     map.servers()
         .forEach(
             server ->
-                reports.getLoopReports(server.id()).stream()
+                reports.getMeasurements(server.id()).stream()
                     .mapToLong(report -> getValue.applyAsLong(report.waits()))
                     .filter(value -> value != ResourceWaits.UNKNOWN)
                     .max()
@@ -49,6 +49,6 @@ final class ResourceComparison {
   /** Compares the server's wait with the limit, multiplied by {@code allowance}. */
   SlownessScore compareServer(int serverId, double allowance) {
     double value = valuesByServer.getOrDefault(serverId, 0.0);
-    return new SlownessScore(value / (allowance * limit), signal, value, median);
+    return new SlownessScore(value / (allowance * limit), signal, value, median, signal);
   }
 }

@@ -149,7 +149,11 @@ final class SlowServerDetector {
         outlierIds.add(serverId);
       }
       server.description =
-          new SlowServer(serverId, (long) score.latencyMicros(), (long) score.referenceMicros());
+          new SlowServer(
+              serverId,
+              (long) score.latencyMicros(),
+              (long) score.referenceMicros(),
+              score.figureName());
       // 1.5 times the limit counts in full, and a marginal excess must last much longer.
       double suspicionRate = server.isOutlier ? Math.min(1, 2 * (excess - 1)) : -0.5;
       if (isReassessmentDue) {
@@ -175,7 +179,7 @@ final class SlowServerDetector {
             reports,
             settings),
         new ResourceComparison(
-            "cache misses",
+            "cache miss time",
             ResourceWaits::cacheMissMicros,
             1000.0 * settings.minCacheMissMs(),
             map,

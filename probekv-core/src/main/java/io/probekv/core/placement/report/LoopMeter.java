@@ -19,6 +19,9 @@ public final class LoopMeter {
   /** From this utilization on, a loop's queue makes up most of its latency. */
   public static final int SATURATED_PERCENT = 90;
 
+  /** A loop that applies fewer commits could also lead them without compiled code. */
+  public static final long BUSY_COMMITS_PER_SECOND = 1000;
+
   public static final long WINDOW_MS = 1000;
 
   /** Saturation starts or ends after this many consecutive ticks. */
@@ -57,6 +60,10 @@ public final class LoopMeter {
     samples.count++;
     samples.sumOfSquares += (double) latencyMicros * latencyMicros;
     samples.minMicros = Math.min(samples.minMicros, latencyMicros);
+  }
+
+  public int getBusyPercent() {
+    return busyPercent;
   }
 
   public void tick() {

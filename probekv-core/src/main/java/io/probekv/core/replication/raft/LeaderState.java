@@ -34,6 +34,8 @@ public final class LeaderState implements Applier.Proposer {
    */
   private static final long MAX_UNSYNCED_BYTES = 128 << 20;
 
+  private static final long FIT_VOTER_TIMEOUT_MS = 500;
+
   /**
    * It completes when a quorum has answered a request after {@code sequence} and {@code readIndex}
    * is applied.
@@ -54,6 +56,7 @@ public final class LeaderState implements Applier.Proposer {
   private boolean isConfirmationScheduled;
   private @Nullable LogSender transferTarget;
   private long transferAllowedAtMs;
+  private long fitVoterDeadlineMs = Long.MAX_VALUE;
 
   public LeaderState(
       ReplicaState state, ReplicaHealth health, StreamSource source, Applier applier) {
@@ -227,6 +230,7 @@ public final class LeaderState implements Applier.Proposer {
     if (shouldFinishSnapshot || context.getNowMs() < transferAllowedAtMs) {
       return false;
     }
+    boolean awaitsFitVoter = targetId == 0 && shouldAwaitFitVoter();
     transferTarget =
         replicator
             .streamSenders()
@@ -234,10 +238,11 @@ public final class LeaderState implements Applier.Proposer {
                 sender ->
                     (targetId == 0 || sender.peerId == targetId)
                         && log.getMembership().isVoter(sender.peerId)
-                        && sender.isCaughtUp())
+                        && sender.isCaughtUp()
+                        && (!awaitsFitVoter || isFitVoter(sender)))
             .max(
-                Comparator.comparing(
-                        (LogSender sender) -> sender.peerId != context.getLastTransferTargetId())
+                Comparator.comparing(this::isFitVoter)
+                    .thenComparing(sender -> sender.peerId != context.getLastTransferTargetId())
                     .thenComparingLong(LogSender::getMatchIndex))
             .orElse(null);
     if (transferTarget == null) {
@@ -256,6 +261,22 @@ public final class LeaderState implements Applier.Proposer {
               continueTransfer();
             });
     return true;
+  }
+
+  private boolean isFitVoter(LogSender sender) {
+    return log.getMembership().isVoter(sender.peerId)
+        && !context.cluster.isUnfitLeader(sender.peerId);
+  }
+
+  /**
+   * A busy voter is often behind for a moment, which must not send the leadership to a slow one.
+   */
+  private boolean shouldAwaitFitVoter() {
+    fitVoterDeadlineMs = Math.min(fitVoterDeadlineMs, context.getNowMs() + FIT_VOTER_TIMEOUT_MS);
+    return context.getNowMs() < fitVoterDeadlineMs
+        && replicator
+            .streamSenders()
+            .anyMatch(sender -> isFitVoter(sender) && sender.isStreaming());
   }
 
   private void continueTransfer() {

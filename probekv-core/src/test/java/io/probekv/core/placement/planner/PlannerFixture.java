@@ -37,6 +37,8 @@ final class PlannerFixture implements Loop {
   final Map<Integer, Long> ratesByShard = new HashMap<>();
   final List<PeerMessage> directives = new ArrayList<>();
   int loopCount = 1;
+  Set<Integer> startingServerIds = Set.of();
+  Set<Integer> returningServerIds = Set.of();
 
   /** Takes a server id and a loop index. */
   IntBinaryOperator busyPercentByLoop = (serverId, loopIndex) -> NORMAL_BUSY_PERCENT;
@@ -84,6 +86,10 @@ final class PlannerFixture implements Loop {
     return planner.getSlowServers().stream().map(SlowServer::serverId).toList();
   }
 
+  boolean awaitsLeaderships(int serverId) {
+    return planner.awaitsLeaderships(map, serverId);
+  }
+
   /** Adds {@code delayMs} to every round trip from or to one of {@code serverIds}. */
   void delayServers(Set<Integer> serverIds, int delayMs) {
     delayMsByLink =
@@ -121,7 +127,9 @@ final class PlannerFixture implements Loop {
             IntStream.range(0, loopCount)
                 .mapToObj(index -> createLoopReport(serverId, index))
                 .toList(),
-            null));
+            null,
+            startingServerIds.contains(serverId),
+            returningServerIds.contains(serverId)));
   }
 
   private PlacementMessage.LoopReport createLoopReport(int serverId, int loopIndex) {
