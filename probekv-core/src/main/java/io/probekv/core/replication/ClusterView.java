@@ -1,6 +1,7 @@
 package io.probekv.core.replication;
 
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,11 @@ public interface ClusterView {
   /** Returns whether placement knows {@code serverId} as slow or starting. */
   default boolean isUnfitLeader(int serverId) {
     return false;
+  }
+
+  /** Returns the version whose messages and formats may be written. */
+  default int getClusterVersion() {
+    return ClusterVersions.THIRD;
   }
 
   /** Returns null if the map lacks {@code groupId}. */

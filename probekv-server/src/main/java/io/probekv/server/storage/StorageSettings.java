@@ -29,7 +29,7 @@ public record StorageSettings(
     return new StorageSettings(
         memoryBytes,
         new LogSettings(16 << 20, 1L << 30, 4_000_000),
-        1000,
+        500,
         DEFAULT_SYNC_COUNTER_DIRECTORY);
   }
 

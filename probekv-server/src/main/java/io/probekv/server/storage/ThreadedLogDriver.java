@@ -13,6 +13,10 @@ import java.util.function.Consumer;
 /** Drives the {@link SharedLog} on one sync thread, with a second thread for reads. */
 final class ThreadedLogDriver implements LogDriver, AutoCloseable {
   private static final long SPACE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** With the thread's idle cycle of 200 ms, the saved sequence is less than a second old. */
+  private static final long SEQUENCE_SAVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+
   private final SharedLog log;
   private final DiskSpace diskSpace;
   private final long minSyncIntervalNanos;
@@ -21,8 +25,10 @@ final class ThreadedLogDriver implements LogDriver, AutoCloseable {
   private final Timer syncTimer;
   private long lastSyncNanos = System.nanoTime();
   private long lastSpaceCheckNanos = lastSyncNanos;
+  private long lastSequenceSaveNanos = lastSyncNanos;
   private volatile long sizeBytes;
   private volatile boolean writeBlocked;
+  private boolean isClosing;
 
   ThreadedLogDriver(
       SharedLog log,
@@ -59,6 +65,7 @@ final class ThreadedLogDriver implements LogDriver, AutoCloseable {
 
   @Override
   public void close() {
+    syncThread.execute(() -> isClosing = true);
     syncThread.close();
     readThread.close();
   }
@@ -66,6 +73,10 @@ final class ThreadedLogDriver implements LogDriver, AutoCloseable {
   private boolean runCycle() {
     if (log.hasBatches()) {
       commitBatches();
+    }
+    if (isClosing || System.nanoTime() - lastSequenceSaveNanos >= SEQUENCE_SAVE_INTERVAL_NANOS) {
+      lastSequenceSaveNanos = System.nanoTime();
+      log.saveSyncedSequence();
     }
     if (System.nanoTime() - lastSpaceCheckNanos >= SPACE_CHECK_INTERVAL_NANOS) {
       lastSpaceCheckNanos = System.nanoTime();

@@ -253,10 +253,7 @@ class ServerStorageTest {
   void zeroedLastFrameIsALossAfterEveryRebootUntilItIsAcknowledged(int damagedBlockMask)
       throws Exception {
     writeSampleData();
-    Path segment = Collections.max(findFiles("log/.*\\.log"));
-    byte[] bytes = Files.readAllBytes(segment);
-    Arrays.fill(bytes, ByteBuffer.wrap(bytes).getInt(4), bytes.length, (byte) 0);
-    Files.write(segment, bytes);
+    zeroLogAfterFirstFrame();
     damageSyncedSequence(damagedBlockMask);
     for (int rebootIndex = 0; rebootIndex < 3; rebootIndex++) {
       try (StorageFixture fixture = openFixtureAfterReboot()) {
@@ -271,6 +268,44 @@ class ServerStorageTest {
     try (StorageFixture fixture = openFixtureAfterReboot()) {
       assertThat(fixture.log.hasLostWrites()).isFalse();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void zeroedRestorableEntryIsALossAfterTheLogWasIdleOrClosed(boolean waitsWhileIdle)
+      throws Exception {
+    try (StorageFixture fixture = openFixture()) {
+      fixture.log.acknowledgeLostWrites();
+      fixture.awaitCallback(fixture.log::sync);
+      fixture.log.setRestorable(1, true);
+      fixture.log.appendEntry(1, 1, new LogEntry(1, 0, new byte[10]));
+      fixture.awaitCallback(fixture.log::sync);
+      Path directory = findFiles("log/synced-sequence").get(0).getParent();
+      // The first frame is the summary.
+      for (int i = 0; waitsWhileIdle && i < 600 && readRequiredSequence(directory) < 2; i++) {
+        Thread.sleep(50);
+      }
+      if (waitsWhileIdle) {
+        assertThat(readRequiredSequence(directory)).isEqualTo(2);
+      }
+    }
+    zeroLogAfterFirstFrame();
+    try (StorageFixture fixture = openFixtureAfterReboot()) {
+      assertThat(fixture.log.hasLostWrites()).isTrue();
+    }
+  }
+
+  private static long readRequiredSequence(Path directory) throws IOException {
+    try (SyncedSequenceFile file = new SyncedSequenceFile(directory, new DiskSpace(directory))) {
+      return file.getRequiredSequence();
+    }
+  }
+
+  private void zeroLogAfterFirstFrame() throws IOException {
+    Path segment = Collections.max(findFiles("log/.*\\.log"));
+    byte[] bytes = Files.readAllBytes(segment);
+    Arrays.fill(bytes, ByteBuffer.wrap(bytes).getInt(4), bytes.length, (byte) 0);
+    Files.write(segment, bytes);
   }
 
   @Test

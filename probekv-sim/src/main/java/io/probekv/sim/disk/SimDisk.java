@@ -149,6 +149,11 @@ public final class SimDisk {
   }
 
   /** Returns how many starts found the log damaged. */
+  /** Destroys the log's last frame, although it was synced. The process must have ended. */
+  public void zeroLastFrame() {
+    files.zeroLastFrame();
+  }
+
   public long getLogSizeBytes() {
     return getLogFiles().segments.values().stream().mapToLong(segment -> segment.length).sum();
   }

@@ -23,6 +23,9 @@ final class SimLogFiles implements LogFiles {
   private final int segmentBytes;
   private final BooleanSupplier isFull;
   private byte @Nullable [] recycledFile;
+  private int lastWriteSegment;
+  private int lastWriteOffset;
+  private long savedSequence;
 
   SimLogFiles(int segmentBytes, BooleanSupplier isFull) {
     this.segmentBytes = segmentBytes;
@@ -32,7 +35,24 @@ final class SimLogFiles implements LogFiles {
   SimLogFiles copyFiles() {
     SimLogFiles copy = new SimLogFiles(segmentBytes, isFull);
     segments.forEach((segment, bytes) -> copy.segments.put(segment, bytes.clone()));
+    copy.savedSequence = savedSequence;
     return copy;
+  }
+
+  void zeroLastFrame() {
+    byte[] file = requireNonNull(segments.get(lastWriteSegment));
+    Arrays.fill(file, lastWriteOffset, file.length, (byte) 0);
+  }
+
+  @Override
+  public boolean saveSyncedSequence(long sequence) {
+    savedSequence = sequence;
+    return true;
+  }
+
+  @Override
+  public long getRequiredSequence() {
+    return savedSequence;
   }
 
   /** Keeps all, none or random sectors of each unsynced write. */
@@ -81,6 +101,8 @@ final class SimLogFiles implements LogFiles {
     unsyncedWrites.add(
         new UnsyncedWrite(segment, offset, Arrays.copyOfRange(file, offset, offset + length)));
     System.arraycopy(source, 0, file, offset, length);
+    lastWriteSegment = segment;
+    lastWriteOffset = offset;
     return true;
   }
 

@@ -8,6 +8,7 @@ import io.probekv.core.storage.log.LogSettings;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.Resumption;
 import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.SimNetwork;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.cluster.RaftMessageInvariants;
@@ -42,6 +43,7 @@ final class RaftCluster {
   final Map<Integer, ShardInfo> resumedGroups = new TreeMap<>();
 
   long epochNumber;
+  int clusterVersion = ClusterVersions.THIRD;
 
   RaftCluster(Simulator simulator, int serverCount, long retainedLogBytes) {
     this(simulator, serverCount, retainedLogBytes, List.of(1, 2, 3));

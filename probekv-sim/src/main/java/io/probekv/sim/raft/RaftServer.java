@@ -76,6 +76,11 @@ final class RaftServer implements ClusterView, ReplicaListener {
   }
 
   @Override
+  public int getClusterVersion() {
+    return cluster.clusterVersion;
+  }
+
+  @Override
   public List<Integer> listKnownServers() {
     return cluster.servers.stream().map(server -> server.id).toList();
   }

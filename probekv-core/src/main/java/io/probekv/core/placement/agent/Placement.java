@@ -222,6 +222,11 @@ public final class Placement implements ClusterView, ReplicaListener {
   }
 
   @Override
+  public int getClusterVersion() {
+    return activeVersion.getClusterVersion();
+  }
+
+  @Override
   public List<Integer> listKnownServers() {
     return router.getClusterMap().servers().stream().map(ServerInfo::id).toList();
   }

@@ -91,8 +91,8 @@ final class LogFrameWriter {
   }
 
   /**
-   * Saves the counter's sequence on the disk, where it survives a reboot. It must precede a frame's
-   * acknowledgement and the next frame. Returns false if the disk is full.
+   * Saves the counter's sequence on the disk, where it survives a reboot. Returns false if the disk
+   * is full.
    */
   boolean saveSyncedSequence() {
     return files.saveSyncedSequence(holdsLossMarker ? LOSS_MARKER : syncedSequence);
@@ -117,7 +117,8 @@ final class LogFrameWriter {
    * Returns false if the disk is full.
    */
   boolean writeSummaryIfNeeded() {
-    if (!saveSyncedSequence()) {
+    // The new frames would hide a loss that the file has not recorded.
+    if (!started && !saveSyncedSequence()) {
       return false;
     }
     if (started && index.getEndOffset() > 0) {

@@ -132,6 +132,6 @@ final class LogRetention {
     }
     boolean written = writer.writeFrame(records);
     writer.syncFrame();
-    return written;
+    return written && writer.saveSyncedSequence();
   }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class LoopLogStore implements LogStore {
     int pendingResetCount;
     boolean releaseNeeded;
     boolean isReleasePending;
+    boolean isRestorable;
   }
 
   private final Int2ObjectOpenHashMap<GroupRange> ranges = new Int2ObjectOpenHashMap<>();
@@ -36,6 +38,12 @@ final class LoopLogStore implements LogStore {
   private final Map<Integer, RecoveredLog> recoveredLogs;
   private final LogFrameWriter writer;
 
+  /** The log's thread adds to it, so that the batches of one frame share one task. */
+  private final AtomicInteger durableBatchCount = new AtomicInteger();
+
+  private final Runnable onBatchDurable = this::countDurableBatch;
+  private final Runnable completionTask = this::completeBatches;
+
   /** Shared by all loops. */
   private final Set<Integer> pendingReleaseGroupIds;
 
@@ -45,6 +53,7 @@ final class LoopLogStore implements LogStore {
   private List<LogRecord> records = new ArrayList<>();
   private List<Runnable> callbacks = new ArrayList<>();
   private boolean submitScheduled;
+  private boolean needsSavedSequence;
   private boolean isAnyReleaseNeeded;
 
   LoopLogStore(
@@ -99,6 +108,7 @@ final class LoopLogStore implements LogStore {
 
   @Override
   public void saveHardState(int groupId, byte[] hardState) {
+    needsSavedSequence = true;
     addRecord(new LogRecord.SaveHardState(groupId, hardState));
   }
 
@@ -113,7 +123,13 @@ final class LoopLogStore implements LogStore {
       resetEntries(groupId, index);
     }
     range.nextIndex = index + 1;
+    needsSavedSequence |= !range.isRestorable;
     addRecord(new LogRecord.Append(groupId, index, entry));
+  }
+
+  @Override
+  public void setRestorable(int groupId, boolean isRestorable) {
+    getRange(groupId).isRestorable = isRestorable;
   }
 
   @Override
@@ -123,6 +139,7 @@ final class LoopLogStore implements LogStore {
     range.nextIndex = nextIndex;
     range.releaseNeeded = false;
     range.pendingResetCount++;
+    needsSavedSequence = true;
     addRecord(new LogRecord.Reset(groupId, nextIndex));
     sync(() -> range.pendingResetCount--);
   }
@@ -168,7 +185,9 @@ final class LoopLogStore implements LogStore {
 
   @Override
   public void releaseEntries(int groupId, long index) {
-    getRange(groupId).releaseNeeded = false;
+    GroupRange range = getRange(groupId);
+    range.releaseNeeded = false;
+    needsSavedSequence |= !range.isRestorable;
     addRecord(new LogRecord.Release(groupId, index));
   }
 
@@ -245,7 +264,8 @@ final class LoopLogStore implements LogStore {
     List<Runnable> batchCallbacks = callbacks;
     callbacks = new ArrayList<>();
     if (!records.isEmpty()) {
-      LogBatch batch = new LogBatch(records, () -> executor.execute(this::completeBatch));
+      LogBatch batch = new LogBatch(records, needsSavedSequence, onBatchDurable);
+      needsSavedSequence = false;
       records = new ArrayList<>();
       callbacksBySubmittedBatch.add(batchCallbacks);
       driver.submitTask(log -> log.addBatch(batch));
@@ -256,7 +276,15 @@ final class LoopLogStore implements LogStore {
     }
   }
 
-  private void completeBatch() {
-    callbacksBySubmittedBatch.remove().forEach(Runnable::run);
+  private void countDurableBatch() {
+    if (durableBatchCount.getAndIncrement() == 0) {
+      executor.execute(completionTask);
+    }
+  }
+
+  private void completeBatches() {
+    for (int remaining = durableBatchCount.getAndSet(0); remaining > 0; remaining--) {
+      callbacksBySubmittedBatch.remove().forEach(Runnable::run);
+    }
   }
 }

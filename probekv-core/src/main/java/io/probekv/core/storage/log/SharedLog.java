@@ -31,6 +31,7 @@ public final class SharedLog {
   private final LogFrameWriter writer;
   private final LogRetention retention;
   private int writtenBatchCount;
+  private boolean needsSavedSequence;
   private int lossAcknowledgementCount;
   private boolean releaseRequested;
 
@@ -98,6 +99,7 @@ public final class SharedLog {
     List<LogRecord> records = new ArrayList<>();
     long payloadBytes = 0;
     int batchCount = 0;
+    needsSavedSequence = false;
     for (LogBatch batch : batches) {
       if (payloadBytes >= TARGET_FRAME_BYTES) {
         break;
@@ -108,6 +110,7 @@ public final class SharedLog {
             record instanceof LogRecord.Append append ? append.entry().payload().length : 0;
       }
       batchCount++;
+      needsSavedSequence |= batch.needsSavedSequence();
     }
     boolean written =
         records.isEmpty() ? writer.writeSummaryIfNeeded() : writer.writeFrame(records);
@@ -118,10 +121,18 @@ public final class SharedLog {
   /** Makes the written batches durable and acknowledges them. */
   public void syncBatches() {
     writer.syncFrame();
-    isAcknowledgementBlocked = !writer.saveSyncedSequence();
+    isAcknowledgementBlocked = needsSavedSequence && !writer.saveSyncedSequence();
     for (; !isAcknowledgementBlocked && writtenBatchCount > 0; writtenBatchCount--) {
       batches.remove().onDurable().run();
     }
+  }
+
+  /**
+   * Records the frames that were acknowledged after one sync. The driver calls it periodically, and
+   * before it stops.
+   */
+  public void saveSyncedSequence() {
+    writer.saveSyncedSequence();
   }
 
   /**
