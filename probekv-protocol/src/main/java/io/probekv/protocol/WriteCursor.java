@@ -3,6 +3,7 @@ package io.probekv.protocol;
 import io.probekv.protocol.wire.InlineWrites;
 import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.WireReader;
+import io.probekv.protocol.wire.WireWriter;
 import java.util.Arrays;
 
 /**
@@ -181,6 +182,19 @@ public final class WriteCursor implements KeyView {
       case ADD_TAG -> new Write.Add(toKey(), delta, floor);
       default -> InlineWrites.read(list.bytes, list.getStartOffset(index));
     };
+  }
+
+  /** Appends the write's encoding; of an add, that for its base key and without a floor. */
+  public void writeClientForm(WireWriter output) {
+    if (isAdd()) {
+      output.writeByte(ADD_TAG);
+      output.writeKey(this, 0);
+      output.writeVarLong(delta);
+      output.writeFixedLong(Write.NO_FLOOR);
+    } else {
+      int startOffset = list.getStartOffset(index);
+      output.writeRaw(list.bytes, startOffset, list.getEndOffset(index) - startOffset);
+    }
   }
 
   /** Returns whether the write's encoding in a message needs an envelope. */

@@ -9,6 +9,7 @@ import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.FeedSummary;
 import io.probekv.client.feed.Subscription;
 import io.probekv.client.internal.EntryBatch;
+import io.probekv.client.internal.MergedSubscription;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.cluster.ClusterMap;
@@ -283,6 +284,8 @@ final class BackupRun {
               >= (bufferedEntries.isEmpty() ? IDLE_WRITE_INTERVAL_NANOS : WRITE_INTERVAL_NANOS)) {
         writeNanos = nowNanos;
         writeChanges(batch.getResolvedTimestamp());
+        ((MergedSubscription) subscription)
+            .confirmSaved(destination.getState().resolvedTimestamp());
       }
       if (nowNanos - reportNanos >= REPORT_INTERVAL_NANOS
           && reportState(

@@ -52,6 +52,7 @@ final class FeedMerger {
   private long pollDeadlineMicros;
   private @Nullable RuntimeException failure;
   private volatile @Nullable String delayReason;
+  private volatile long savedTimestamp;
 
   FeedMerger(FeedTransport transport, FeedOptions options, FeedCursor cursor) {
     this.transport = transport;
@@ -74,6 +75,11 @@ final class FeedMerger {
   /** Any thread may call it. */
   @Nullable String findDelayReason() {
     return delayReason;
+  }
+
+  /** Any thread may call it. */
+  void setSavedTimestamp(long timestamp) {
+    savedTimestamp = timestamp;
   }
 
   void startPoll(CompletableFuture<FeedBatch> poll, long timeoutMicros) {
@@ -169,7 +175,8 @@ final class FeedMerger {
     FeedPosition after = isFull ? FeedPosition.createAfter(Long.MAX_VALUE) : stream.position;
     transport.sendRequest(
         stream.firstSlot,
-        new FeedRequest.Read(options.leaseId(), after, filter, pageBytes, isStalled),
+        new FeedRequest.Read(
+            options.leaseId(), after, filter, pageBytes, isStalled, savedTimestamp),
         new FeedTransport.Listener() {
           @Override
           public void onResult(FeedReply.Result result) {

@@ -73,6 +73,11 @@ public final class MergedSubscription implements Subscription {
     return batch;
   }
 
+  /** Lets the subscription's lease drop the commits up to {@code timestamp}, within minutes. */
+  public void confirmSaved(long timestamp) {
+    merger.setSavedTimestamp(timestamp);
+  }
+
   @Override
   public @Nullable String findDelayReason() {
     return merger.findDelayReason();

@@ -5,13 +5,15 @@ import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import io.probekv.protocol.TxnId;
-import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteCursor;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.feed.FeedStatus;
 import io.probekv.protocol.feed.IdlePeriod;
 import io.probekv.protocol.peer.LogicalWrites;
+import io.probekv.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,6 +38,15 @@ public final class FeedLog {
   /** A leader with expiring keys logs a cutoff five times as often. No restart is as quick. */
   private static final long MIN_IDLE_MICROS = 500_000;
 
+  /** Leased entries outlast their saving by this much, for a backup that resumes earlier. */
+  private static final long MIN_LEASED_RETENTION_MS = 60_000;
+
+  // These bound the buffer that each replica retains.
+  private static final int MAX_COPIED_WRITES = 128;
+  private static final int MAX_COPIED_BYTES = 4 << 10;
+
+  private final WireWriter contentBuffer = new WireWriter(0);
+  private final WriteCursor cursor = new WriteCursor();
   private final Store store;
   private final String directory;
   private final byte[] metadataKey;
@@ -112,6 +123,12 @@ public final class FeedLog {
     return lease == null ? 0 : retentionClock.getTimeMs() - lease.renewedAtMs();
   }
 
+  /** Returns up to when the holder of {@code leaseId} has saved the commits, or 0. */
+  public long getSavedTimestamp(long leaseId) {
+    FeedMetadata.Lease lease = leasesById.get(leaseId);
+    return lease == null ? 0 : lease.savedTimestamp();
+  }
+
   /** Stops the aging of entries and leases for a few seconds. */
   public void suspendRetention() {
     retentionClock.suspendTime();
@@ -124,11 +141,16 @@ public final class FeedLog {
   /**
    * Sets the operator's retention, or else renews a lease. A retention of 0 removes either.
    *
+   * @param savedTimestamp the lease's holder needs no commit up to this
    * @param timestamp at least that of every applied commit
    * @param undecidedPrepares the prepares without an outcome
    */
   public void setRetention(
-      long leaseId, long newRetentionMs, long timestamp, List<TxnId> undecidedPrepares) {
+      long leaseId,
+      long newRetentionMs,
+      long savedTimestamp,
+      long timestamp,
+      List<TxnId> undecidedPrepares) {
     boolean wasRecording = isRecording();
     if (leaseId == FeedRequest.NO_LEASE) {
       retentionMs = newRetentionMs;
@@ -136,10 +158,11 @@ public final class FeedLog {
       leasesById.remove(leaseId);
     } else {
       leasesById.put(
-          leaseId, new FeedMetadata.Lease(leaseId, timestamp, retentionClock.getTimeMs()));
+          leaseId,
+          new FeedMetadata.Lease(leaseId, timestamp, retentionClock.getTimeMs(), savedTimestamp));
     }
     if (!isRecording()) {
-      dropEntries(Long.MAX_VALUE, 0);
+      dropEntries(0);
       earlierPrepares.clear();
       logicalWritesByPrepare.clear();
       dirtyEntries = new UnstoredEntries();
@@ -165,11 +188,7 @@ public final class FeedLog {
 
   /** {@code elapsedTtlMs} of the commit's {@code waitMs} counted against the writes' TTLs. */
   public void recordCommit(
-      TxnId txnId,
-      long commitTimestamp,
-      List<Write> physicalWrites,
-      long waitMs,
-      long elapsedTtlMs) {
+      TxnId txnId, long commitTimestamp, WriteList physicalWrites, long waitMs, long elapsedTtlMs) {
     if (!isRecording()) {
       return;
     }
@@ -177,13 +196,31 @@ public final class FeedLog {
       startTimestamp = Math.max(startTimestamp, commitTimestamp);
       return;
     }
-    List<Write> writes =
-        Objects.requireNonNullElse(logicalWritesByPrepare.remove(txnId), LogicalWrites.UNCHANGED)
-            .translateWrites(physicalWrites);
+    LogicalWrites logical =
+        logicalWritesByPrepare.isEmpty() ? null : logicalWritesByPrepare.remove(txnId);
+    if (logical == null && waitMs == 0 && canCopyWrites(physicalWrites)) {
+      contentBuffer.truncate(0);
+      FeedEntry.writeUnchangedWrites(contentBuffer, cursor, physicalWrites);
+      dirtyEntries.addEntry(
+          commitTimestamp, txnId, contentBuffer.getBuffer(), contentBuffer.size());
+      extendSegments(commitTimestamp, contentBuffer.size());
+      return;
+    }
+    WriteList writes =
+        WriteList.copyOf(
+            Objects.requireNonNullElse(logical, LogicalWrites.UNCHANGED)
+                .translateWrites(physicalWrites));
     if (!writes.isEmpty()) {
       FeedEntry.Writes content = new FeedEntry.Writes(writes, elapsedTtlMs, waitMs - elapsedTtlMs);
       addEntry(FeedEntry.ofWrites(commitTimestamp, txnId, content), commitTimestamp);
     }
+  }
+
+  private static boolean canCopyWrites(WriteList writes) {
+    return !writes.isEmpty()
+        && !writes.hasAdditions()
+        && writes.size() <= MAX_COPIED_WRITES
+        && writes.getSizeBytes() <= MAX_COPIED_BYTES;
   }
 
   /**
@@ -212,9 +249,17 @@ public final class FeedLog {
 
   /** Dropping {@code entry} moves the feed's start to {@code timestamp}. */
   private void addEntry(FeedEntry entry, long timestamp) {
-    dirtyEntries.addEntry(entry);
+    byte[] content = entry.encodedContent();
+    dirtyEntries.addEntry(entry.timestamp(), entry.txnId(), content, content.length);
+    extendSegments(timestamp, content.length);
+  }
+
+  private void extendSegments(long timestamp, int contentBytes) {
     segments.addEntry(
-        timestamp, entry.getSizeBytes(), getEffectiveRetentionMicros(), retentionClock.getTimeMs());
+        timestamp,
+        FeedEntry.OVERHEAD_BYTES + contentBytes,
+        1000 * getMaxRetentionMs(),
+        retentionClock.getTimeMs());
   }
 
   public void recordAbort(TxnId txnId) {
@@ -231,8 +276,7 @@ public final class FeedLog {
       return false;
     }
     retentionClock.advanceTime(monotonicMs, hasLeader);
-    return dropEntries(retentionClock.getTimeMs() - getEffectiveRetentionMicros() / 1000, maxBytes)
-        || retentionClock.needsCheckpoint();
+    return dropEntries(maxBytes) || retentionClock.needsCheckpoint();
   }
 
   /** {@code resolvedTimestamp} is what the shard's prepares allow. */
@@ -257,7 +301,7 @@ public final class FeedLog {
   public void readPage(
       FeedRequest.Read read, long resolvedTimestamp, Consumer<FeedReply.Page> onPage) {
     FeedPageBuilder builder = new FeedPageBuilder(read, resolvedTimestamp);
-    List<FeedEntry> unstoredEntries = new ArrayList<>();
+    List<ChunkBuffer.Slice> unstoredEntries = new ArrayList<>();
     checkpointEntries.collectEntries(read.after().timestamp(), resolvedTimestamp, unstoredEntries);
     dirtyEntries.collectEntries(read.after().timestamp(), resolvedTimestamp, unstoredEntries);
     if (maxStoredTimestamp > read.after().getCompleteTimestamp()) {
@@ -310,14 +354,14 @@ public final class FeedLog {
                     .map(entry -> new FeedMetadata.Description(entry.getKey(), entry.getValue()))
                     .toList());
     byte[] clock = encodeClock();
-    List<FeedEntry> entries = dirtyEntries.getEntries();
+    List<ChunkBuffer> newChunks = dirtyEntries.getChunks();
     long deletedTimestamp = isRecording() ? droppedTimestamp : Long.MAX_VALUE - 1;
     checkpointEntries = dirtyEntries;
     dirtyEntries = new UnstoredEntries();
     maxCheckpointTimestamp = segments.findMaxTimestamp();
     droppedTimestamp = 0;
     return writer -> {
-      chunks.writeEntries(writer, entries);
+      chunks.writeChunks(writer, newChunks);
       if (deletedTimestamp != 0) {
         chunks.deleteChunks(writer, deletedTimestamp);
       }
@@ -336,15 +380,23 @@ public final class FeedLog {
     maxStoredTimestamp = Math.max(maxStoredTimestamp, maxCheckpointTimestamp);
   }
 
-  private boolean dropEntries(long minTimeMs, long maxBytes) {
-    long timestamp = segments.dropSegments(minTimeMs, maxBytes);
+  private boolean dropEntries(long maxBytes) {
+    long timestamp = segments.dropSegments(this::isObsolete, maxBytes);
     startTimestamp = Math.max(startTimestamp, timestamp);
     droppedTimestamp = Math.max(droppedTimestamp, timestamp);
     return timestamp != 0;
   }
 
-  private long getEffectiveRetentionMicros() {
-    return 1000 * Math.max(retentionMs, leasesById.isEmpty() ? 0 : FeedRequest.LEASE_DURATION_MS);
+  private boolean isObsolete(FeedMetadata.Segment segment) {
+    long ageMs = retentionClock.getTimeMs() - segment.extendedAtMs();
+    return ageMs > getMaxRetentionMs()
+        || (ageMs > Math.max(retentionMs, MIN_LEASED_RETENTION_MS)
+            && leasesById.values().stream()
+                .allMatch(lease -> lease.savedTimestamp() >= segment.maxTimestamp()));
+  }
+
+  private long getMaxRetentionMs() {
+    return Math.max(retentionMs, leasesById.isEmpty() ? 0 : FeedRequest.LEASE_DURATION_MS);
   }
 
   private byte[] encodeClockKey(int shardId) {

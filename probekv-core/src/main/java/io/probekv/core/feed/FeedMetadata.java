@@ -34,7 +34,8 @@ record FeedMetadata(
   record Lease(
       @Fixed long id,
       long renewalTimestamp,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) long renewedAtMs) {}
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long renewedAtMs,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) long savedTimestamp) {}
 
   /** Consecutively applied entries, which are dropped together. */
   record Segment(

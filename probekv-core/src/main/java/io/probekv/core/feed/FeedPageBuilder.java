@@ -6,8 +6,6 @@ import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +18,8 @@ final class FeedPageBuilder {
 
   private final FeedRequest.Read read;
 
-  /** A set, because a checkpoint's entries may be both in memory and in the store. */
-  private final TreeSet<FeedEntry> entries = new TreeSet<>(FeedEntry::compareEntries);
+  /** A checkpoint's entries may be both in memory and in the store, and be listed twice. */
+  private final List<FeedEntry> entries = new ArrayList<>();
 
   private FeedPosition end;
   private long pageBytes;
@@ -36,16 +34,48 @@ final class FeedPageBuilder {
   /** Adds a stored chunk, and returns whether a later one may have an entry of the page. */
   boolean addChunk(List<FeedEntry> chunk) {
     chunk.forEach(this::addEntry);
+    trimIfFull();
     long lastTimestamp = chunk.get(chunk.size() - 1).timestamp();
     if (scannedBytes >= MAX_SCANNED_BYTES && lastTimestamp < end.timestamp()) {
       end = FeedPosition.createAfter(lastTimestamp);
     }
-    return lastTimestamp - FeedChunks.MAX_SPAN_MICROS <= end.timestamp();
+    return lastTimestamp - ChunkBuffer.MAX_SPAN_MICROS <= end.timestamp();
   }
 
-  FeedReply.Page buildPage(List<FeedEntry> unstoredEntries) {
-    unstoredEntries.forEach(this::addEntry);
-    return new FeedReply.Page(new ArrayList<>(entries), end);
+  FeedReply.Page buildPage(List<ChunkBuffer.Slice> unstoredChunks) {
+    for (ChunkBuffer.Slice chunk : unstoredChunks) {
+      chunk.visitEntries(read.after().timestamp(), end.timestamp(), this::addEntry);
+      trimIfFull();
+    }
+    trimEntries();
+    return new FeedReply.Page(entries, end);
+  }
+
+  private void trimIfFull() {
+    if (pageBytes > read.maxBytes()) {
+      trimEntries();
+    }
+  }
+
+  /** Sorts the entries, and removes duplicates and those beyond the page's end or size. */
+  private void trimEntries() {
+    entries.sort(FeedEntry::compareEntries);
+    int keptCount = 0;
+    pageBytes = 0;
+    for (FeedEntry entry : entries) {
+      FeedEntry previous = keptCount == 0 ? null : entries.get(keptCount - 1);
+      if (entry.getPosition().compareTo(end) > 0) {
+        break;
+      } else if (previous != null && FeedEntry.compareEntries(previous, entry) == 0) {
+        continue;
+      } else if (previous != null && pageBytes + entry.getSizeBytes() > read.maxBytes()) {
+        end = previous.getPosition();
+        break;
+      }
+      entries.set(keptCount++, entry);
+      pageBytes += entry.getSizeBytes();
+    }
+    entries.subList(keptCount, entries.size()).clear();
   }
 
   /** Only backups, which hold a lease, receive idle periods. */
@@ -63,13 +93,9 @@ final class FeedPageBuilder {
     }
     scannedBytes += candidate.getSizeBytes();
     FeedEntry entry = selectEntry(candidate);
-    if (entry == null || !entries.add(entry)) {
-      return;
-    }
-    pageBytes += entry.getSizeBytes();
-    while (pageBytes > read.maxBytes() && entries.size() > 1) {
-      pageBytes -= Objects.requireNonNull(entries.pollLast()).getSizeBytes();
-      end = entries.last().getPosition();
+    if (entry != null) {
+      entries.add(entry);
+      pageBytes += entry.getSizeBytes();
     }
   }
 }

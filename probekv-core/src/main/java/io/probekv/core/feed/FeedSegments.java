@@ -2,6 +2,7 @@ package io.probekv.core.feed;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The sizes and ages of a replica's feed entries, in the units in which they are dropped. */
 final class FeedSegments {
@@ -11,44 +12,59 @@ final class FeedSegments {
   private static final long MIN_SEGMENT_BYTES = 1 << 20;
   private static final long MIN_SEGMENT_MICROS = 1_000_000;
 
-  private final ArrayDeque<FeedMetadata.Segment> segments = new ArrayDeque<>();
+  /** The mutable form of a {@link FeedMetadata.Segment}. */
+  private static final class Segment {
+    final long firstTimestamp;
+    long maxTimestamp;
+    long sizeBytes;
+    long extendedAtMs;
+
+    Segment(FeedMetadata.Segment stored) {
+      firstTimestamp = stored.firstTimestamp();
+      maxTimestamp = stored.maxTimestamp();
+      sizeBytes = stored.sizeBytes();
+      extendedAtMs = stored.extendedAtMs();
+    }
+
+    FeedMetadata.Segment toStored() {
+      return new FeedMetadata.Segment(firstTimestamp, maxTimestamp, sizeBytes, extendedAtMs);
+    }
+  }
+
+  private final ArrayDeque<Segment> segments = new ArrayDeque<>();
   private long totalBytes;
 
   void addSegment(FeedMetadata.Segment segment) {
-    segments.add(segment);
+    segments.add(new Segment(segment));
     totalBytes += segment.sizeBytes();
   }
 
   void addEntry(long timestamp, int sizeBytes, long retentionMicros, long nowMs) {
-    FeedMetadata.Segment last = segments.peekLast();
+    Segment last = segments.peekLast();
     if (last == null
-        || last.sizeBytes() >= Math.max(MIN_SEGMENT_BYTES, totalBytes / TARGET_SEGMENT_COUNT)
-        || timestamp - last.firstTimestamp()
+        || last.sizeBytes >= Math.max(MIN_SEGMENT_BYTES, totalBytes / TARGET_SEGMENT_COUNT)
+        || timestamp - last.firstTimestamp
             >= Math.max(MIN_SEGMENT_MICROS, retentionMicros / TARGET_SEGMENT_COUNT)) {
-      last = new FeedMetadata.Segment(timestamp, timestamp, 0, nowMs);
-    } else {
-      segments.removeLast();
+      addSegment(new FeedMetadata.Segment(timestamp, timestamp, sizeBytes, nowMs));
+      return;
     }
-    segments.add(
-        new FeedMetadata.Segment(
-            last.firstTimestamp(),
-            Math.max(last.maxTimestamp(), timestamp),
-            last.sizeBytes() + sizeBytes,
-            nowMs));
+    last.maxTimestamp = Math.max(last.maxTimestamp, timestamp);
+    last.sizeBytes += sizeBytes;
+    last.extendedAtMs = nowMs;
     totalBytes += sizeBytes;
   }
 
   /**
-   * Drops the segments last extended before {@code minTimeMs}, and the oldest ones beyond {@code
-   * maxBytes}. Returns the highest timestamp in them, or 0.
+   * Drops the oldest segments while they are {@code isObsolete} or exceed {@code maxBytes}. Returns
+   * the highest timestamp in them, or 0.
    */
-  long dropSegments(long minTimeMs, long maxBytes) {
+  long dropSegments(Predicate<FeedMetadata.Segment> isObsolete, long maxBytes) {
     long droppedTimestamp = 0;
     while (!segments.isEmpty()
-        && (segments.element().extendedAtMs() < minTimeMs || totalBytes > maxBytes)) {
-      FeedMetadata.Segment dropped = segments.remove();
-      totalBytes -= dropped.sizeBytes();
-      droppedTimestamp = Math.max(droppedTimestamp, dropped.maxTimestamp());
+        && (totalBytes > maxBytes || isObsolete.test(segments.element().toStored()))) {
+      Segment dropped = segments.remove();
+      totalBytes -= dropped.sizeBytes;
+      droppedTimestamp = Math.max(droppedTimestamp, dropped.maxTimestamp);
     }
     return droppedTimestamp;
   }
@@ -58,10 +74,10 @@ final class FeedSegments {
   }
 
   long findMaxTimestamp() {
-    return segments.stream().mapToLong(FeedMetadata.Segment::maxTimestamp).max().orElse(0);
+    return segments.stream().mapToLong(segment -> segment.maxTimestamp).max().orElse(0);
   }
 
   List<FeedMetadata.Segment> listSegments() {
-    return List.copyOf(segments);
+    return segments.stream().map(Segment::toStored).toList();
   }
 }

@@ -1,45 +1,50 @@
 package io.probekv.core.feed;
 
-import io.probekv.protocol.feed.FeedEntry;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.probekv.protocol.TxnId;
 import java.util.ArrayList;
 import java.util.List;
 
-/**
- * Feed entries in the order of their application, which is only roughly that of their timestamps.
- */
+/** The feed entries of one checkpoint, in the chunks in which it stores them. */
 final class UnstoredEntries {
-  private static final int ENTRY_OVERHEAD_BYTES = 100;
+  /** Commits apply only roughly in timestamp order, so a late one may fit an earlier chunk. */
+  private static final int MAX_OPEN_CHUNKS = 4;
 
-  private final List<FeedEntry> entries = new ArrayList<>();
-
-  /** The highest timestamp up to each index, so that a reader visits only the newest entries. */
-  private final LongArrayList maxTimestamps = new LongArrayList();
-
+  private final List<ChunkBuffer> chunks = new ArrayList<>();
   private long heapBytes;
 
   long getHeapBytes() {
     return heapBytes;
   }
 
-  List<FeedEntry> getEntries() {
-    return entries;
+  List<ChunkBuffer> getChunks() {
+    return chunks;
   }
 
-  void addEntry(FeedEntry entry) {
-    long previousMax = maxTimestamps.isEmpty() ? 0 : maxTimestamps.topLong();
-    entries.add(entry);
-    heapBytes += ENTRY_OVERHEAD_BYTES + entry.getSizeBytes();
-    maxTimestamps.add(Math.max(previousMax, entry.timestamp()));
+  void addEntry(long timestamp, TxnId txnId, byte[] content, int contentBytes) {
+    ChunkBuffer chunk = selectChunk(timestamp, contentBytes);
+    heapBytes -= chunk.getHeapBytes();
+    chunk.addEntry(timestamp, txnId, content, contentBytes);
+    heapBytes += chunk.getHeapBytes();
   }
 
-  /** Adds the entries from {@code firstTimestamp} to {@code lastTimestamp} to {@code output}. */
-  void collectEntries(long firstTimestamp, long lastTimestamp, List<FeedEntry> output) {
-    for (int i = entries.size() - 1; i >= 0 && maxTimestamps.getLong(i) >= firstTimestamp; i--) {
-      FeedEntry entry = entries.get(i);
-      if (entry.timestamp() >= firstTimestamp && entry.timestamp() <= lastTimestamp) {
-        output.add(entry);
+  /** Adds at least the entries from {@code firstTimestamp} to {@code lastTimestamp}. */
+  void collectEntries(long firstTimestamp, long lastTimestamp, List<ChunkBuffer.Slice> output) {
+    for (ChunkBuffer chunk : chunks) {
+      if (chunk.overlaps(firstTimestamp, lastTimestamp)) {
+        output.add(chunk.getSlice());
       }
     }
+  }
+
+  private ChunkBuffer selectChunk(long timestamp, int contentBytes) {
+    for (int i = chunks.size() - 1; i >= Math.max(0, chunks.size() - MAX_OPEN_CHUNKS); i--) {
+      if (chunks.get(i).canAddEntry(timestamp, contentBytes)) {
+        return chunks.get(i);
+      }
+    }
+    ChunkBuffer chunk = new ChunkBuffer();
+    chunks.add(chunk);
+    heapBytes += chunk.getHeapBytes();
+    return chunk;
   }
 }

@@ -2,10 +2,13 @@ package io.probekv.protocol.feed;
 
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteCursor;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Since;
+import io.probekv.protocol.wire.WireWriter;
 import java.util.List;
 
 /**
@@ -16,7 +19,7 @@ import java.util.List;
  */
 public record FeedEntry(@Fixed long timestamp, TxnId txnId, byte[] encodedContent) {
   /** About the size of an entry apart from its writes, encoded and in memory. */
-  private static final int OVERHEAD_BYTES = 32;
+  public static final int OVERHEAD_BYTES = 32;
 
   /** The stored form has no tag, and marks an idle period with this id. No server has the id 0. */
   private static final TxnId IDLE_PERIOD_ID = new TxnId(0, 0, 0, 0);
@@ -35,7 +38,7 @@ public record FeedEntry(@Fixed long timestamp, TxnId txnId, byte[] encodedConten
    *     is equal on all replicas.
    */
   public record Writes(
-      List<Write> writes,
+      WriteList writes,
       @Since(value = ClusterVersions.SECOND, ignorable = true) long elapsedTtlMs,
       @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) long uncountedWaitMs)
       implements Content {
@@ -59,11 +62,22 @@ public record FeedEntry(@Fixed long timestamp, TxnId txnId, byte[] encodedConten
   }
 
   public static FeedEntry ofWrites(long timestamp, TxnId txnId, List<Write> writes) {
-    return ofWrites(timestamp, txnId, new Writes(writes, 0, 0));
+    return ofWrites(timestamp, txnId, new Writes(WriteList.copyOf(writes), 0, 0));
   }
 
   public static FeedEntry ofWrites(long timestamp, TxnId txnId, Writes content) {
     return new FeedEntry(timestamp, txnId, WRITES_CODEC.encode(content));
+  }
+
+  /**
+   * Appends the content for physical {@code writes} that are the client's apart from stripes and
+   * floors, without decoding them. None may {@link WriteList#hasAdditions use an addition}.
+   */
+  public static void writeUnchangedWrites(WireWriter output, WriteCursor cursor, WriteList writes) {
+    output.writeVarInt(writes.size());
+    for (cursor.reset(writes); cursor.next(); ) {
+      cursor.writeClientForm(output);
+    }
   }
 
   /** The entry is at the period's start, so a reader has it before any timestamp within it. */

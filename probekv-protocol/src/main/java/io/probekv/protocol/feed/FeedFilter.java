@@ -3,7 +3,9 @@ package io.probekv.protocol.feed;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.TxnId;
-import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteCursor;
+import io.probekv.protocol.WriteList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,13 +38,27 @@ public record FeedFilter(Key prefix, int partitionIndex, int partitionCount) {
         || !(entry.decodeContent() instanceof FeedEntry.Writes content)) {
       return entry;
     }
-    List<Write> writes =
-        content.writes().stream().filter(write -> write.key().startsWith(prefix)).toList();
+    int[] matches = new int[content.writes().size()];
+    for (WriteCursor cursor = new WriteCursor().reset(content.writes()); cursor.next(); ) {
+      matches[cursor.getIndex()] = hasPrefix(cursor) ? 1 : 0;
+    }
+    WriteList writes = content.writes().select(matches, 1);
+    if (writes.size() == matches.length) {
+      return entry;
+    }
     return writes.isEmpty()
         ? null
         : FeedEntry.ofWrites(
             entry.timestamp(),
             txnId,
             new FeedEntry.Writes(writes, content.elapsedTtlMs(), content.uncountedWaitMs()));
+  }
+
+  private boolean hasPrefix(WriteCursor write) {
+    byte[] bytes = prefix.getBytes();
+    int offset = write.getKeyOffset();
+    return write.getKeyLength() >= bytes.length
+        && Arrays.equals(
+            write.getKeyBuffer(), offset, offset + bytes.length, bytes, 0, bytes.length);
   }
 }

@@ -37,6 +37,7 @@ public sealed interface FeedRequest {
    * Asks for the entries that follow {@code after}, and renews the lease {@code leaseId}.
    *
    * @param isStalled whether the consumer waits for some shard, which suspends this one's retention
+   * @param savedTimestamp the lease need not keep the commits up to this
    */
   @Tag(1)
   record Read(
@@ -44,10 +45,11 @@ public sealed interface FeedRequest {
       FeedPosition after,
       FeedFilter filter,
       int maxBytes,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean isStalled)
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean isStalled,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) long savedTimestamp)
       implements FeedRequest {
     public Read(long leaseId, FeedPosition after, FeedFilter filter, int maxBytes) {
-      this(leaseId, after, filter, maxBytes, false);
+      this(leaseId, after, filter, maxBytes, false, 0);
     }
 
     @Override

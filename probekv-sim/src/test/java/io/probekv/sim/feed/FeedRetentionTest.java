@@ -2,8 +2,10 @@ package io.probekv.sim.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.Subscription;
+import io.probekv.client.internal.MergedSubscription;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.sim.cluster.SimServer;
@@ -43,6 +45,27 @@ final class FeedRetentionTest extends FeedFixture {
     assertThat(fetchSummary().leaseCount()).isOne();
     simulator.runForMs(80_000);
     assertThat(fetchSummary().leaseCount()).isZero();
+  }
+
+  @Test
+  void leaseKeepsOnlyTheCommitsThatItsHolderHasNotSaved() {
+    clients.awaitResult(client.getFeedAdmin().setLeaseAsync(LEASE_ID, true));
+    FeedOptions options = FeedOptions.DEFAULT.withLeaseId(LEASE_ID);
+    Subscription subscription = subscribe(options);
+    commitWrites(new Write.Put(firstKey, new byte[100_000], 0));
+    assertThat(pollCommits(subscription, 115_000)).hasSize(1);
+    assertThat(fetchSummary().storedBytes()).isGreaterThan(100_000);
+    FeedCursor saved = FeedCursor.parseText(lastBatch.getCursor());
+    ((MergedSubscription) subscription).confirmSaved(saved.timestamp());
+    commitWrites(createAdd(cluster.findKey(1, "unsaved"), 1));
+
+    assertThat(pollCommits(subscription, 70_000)).hasSize(1);
+    subscription.close();
+    restartWithLaterClocks();
+    simulator.runForMs(70_000);
+
+    assertThat(fetchSummary().storedBytes()).isBetween(1L, 1000L);
+    assertThat(pollCommits(subscribe(options.withCursor(saved.toString())), 3000)).hasSize(1);
   }
 
   @Test

@@ -193,7 +193,7 @@ public final class FeedService implements LeaderComponent {
       closeTimestampIfDue();
     }
     if (request instanceof FeedRequest.Read read) {
-      renewLeaseIfDue(read.leaseId());
+      renewLeaseIfDue(read.leaseId(), read.savedTimestamp());
     }
     waiters.add(
         new Waiter(
@@ -210,7 +210,7 @@ public final class FeedService implements LeaderComponent {
   private void recordRedirectedReader(long leaseId) {
     hasStalledReader = true;
     closeTimestampIfDue();
-    renewLeaseIfDue(leaseId);
+    renewLeaseIfDue(leaseId, 0);
   }
 
   private void closeTimestampIfDue() {
@@ -224,9 +224,12 @@ public final class FeedService implements LeaderComponent {
     }
   }
 
-  private void renewLeaseIfDue(long leaseId) {
+  private void renewLeaseIfDue(long leaseId, long savedTimestamp) {
     if (isOlder(leaseId, LEASE_RENEWAL_MS)) {
-      proposeRetention(leaseId, FeedRequest.LEASE_DURATION_MS);
+      proposeRetention(
+          leaseId,
+          FeedRequest.LEASE_DURATION_MS,
+          savedTimestamp != 0 ? savedTimestamp : feed.getSavedTimestamp(leaseId));
     }
   }
 
@@ -258,9 +261,14 @@ public final class FeedService implements LeaderComponent {
   }
 
   private void proposeRetention(long leaseId, long retentionMs) {
+    proposeRetention(leaseId, retentionMs, 0);
+  }
+
+  private void proposeRetention(long leaseId, long retentionMs, long savedTimestamp) {
     unappliedSettingCount++;
     proposeCommand(
-        new ShardCommand.SetFeedRetention(environment.clock.nextTimestamp(), leaseId, retentionMs),
+        new ShardCommand.SetFeedRetention(
+            environment.clock.nextTimestamp(), leaseId, retentionMs, savedTimestamp),
         () -> unappliedSettingCount--);
   }
 

@@ -177,7 +177,11 @@ public sealed interface ShardCommand {
 
   /** Sets the change feed's retention, or renews the lease {@code leaseId}. 0 removes either. */
   @Tag(16)
-  record SetFeedRetention(@Fixed long timestamp, @Fixed long leaseId, long retentionMs)
+  record SetFeedRetention(
+      @Fixed long timestamp,
+      @Fixed long leaseId,
+      long retentionMs,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) long savedTimestamp)
       implements ShardCommand {}
 
   /**

@@ -249,7 +249,11 @@ public final class ShardState {
     } else if (command instanceof ShardCommand.SetFeedRetention setting) {
       observeLeaderClock(setting.timestamp());
       feed.setRetention(
-          setting.leaseId(), setting.retentionMs(), maxTimestamp, transactions.listUndecidedIds());
+          setting.leaseId(),
+          setting.retentionMs(),
+          setting.savedTimestamp(),
+          maxTimestamp,
+          transactions.listUndecidedIds());
     } else if (command instanceof ShardCommand.StartSnapshot start) {
       observeLeaderClock(start.snapshot().id());
       if (start.snapshot().timestamp() >= maxTimestamp - ExpiryHistory.MIN_SPAN_MICROS) {
