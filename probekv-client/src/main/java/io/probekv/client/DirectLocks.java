@@ -1,5 +1,6 @@
 package io.probekv.client;
 
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.AttemptIdentity;
 import io.probekv.protocol.client.DirectGrant;
@@ -84,6 +85,9 @@ final class DirectLocks {
             onResult.accept(locked.values());
           } else if (reply instanceof Reply.Failure failure && failure.age() != 0) {
             onResult.accept(failure);
+          } else if (reply instanceof Reply.Failure failure
+              && failure.getReason() == FailureReason.DIRECT_WAIT_ENDED) {
+            onResult.accept(null);
           } else {
             keys.forEach(key -> refusedKeys.add(key, loop.getNowMicros()));
             onResult.accept(null);

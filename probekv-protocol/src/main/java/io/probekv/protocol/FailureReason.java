@@ -20,7 +20,9 @@ public enum FailureReason {
   /** The server refused the connection's protocol version. */
   UNSUPPORTED_VERSION(6),
   /** A shard no longer has the backup's lease on the change feed. */
-  FEED_LEASE_ENDED(7);
+  FEED_LEASE_ENDED(7),
+  /** A direct lock request has waited for its key, and must be repeated through the coordinator. */
+  DIRECT_WAIT_ENDED(8);
 
   private static final FailureReason[] VALUES = values();
 

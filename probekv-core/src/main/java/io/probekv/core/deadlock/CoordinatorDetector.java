@@ -61,9 +61,17 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
     return txn.isBlocker ? createProbe(txn.probePriority) : null;
   }
 
+  /** Records a shard's report that a direct request of {@code txn} is in a lock queue. */
+  public void onDirectWaitStarted(TrackedTransaction txn, int shardId) {
+    if (onWaitStarted(txn, WaitEdge.DIRECT_WAIT_ID, shardId) != null) {
+      startProbe(txn, txn.probePriority);
+    }
+  }
+
   /** Records that the later waits of {@code txn} are prepares. */
   public void onCommitStarted(TrackedTransaction txn) {
     txn.hasSentPrepares = true;
+    txn.removePendingWait(WaitEdge.DIRECT_WAIT_ID);
     retractIntents(txn);
   }
 

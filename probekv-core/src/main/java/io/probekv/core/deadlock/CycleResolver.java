@@ -13,7 +13,8 @@ final class CycleResolver {
 
   /**
    * Breaks the first cycle in {@code path}, if any: asks that the youngest waiter with a soft edge
-   * be granted or, if every edge is hard, nominates the youngest member.
+   * be granted or, if every edge is hard, nominates the youngest member. A cycle with direct waits
+   * is not validated: they are cancelled, and it forms again through the coordinators.
    */
   static void resolveCycle(Loop loop, List<WaitEdge> path) {
     List<WaitEdge> cycle = WaitPaths.findCycle(path);
@@ -22,7 +23,10 @@ final class CycleResolver {
     }
     List<WaitEdge> softEdges =
         cycle.stream().filter(edge -> edge.kind() == WaitEdge.Kind.SOFT).toList();
-    if (softEdges.isEmpty()) {
+    List<WaitEdge> directEdges = cycle.stream().filter(WaitEdge::isDirect).toList();
+    if (!directEdges.isEmpty()) {
+      directEdges.forEach(edge -> loop.send(edge.serverId(), new DetectorMessage.Reorder(edge)));
+    } else if (softEdges.isEmpty()) {
       TxnId victim = Collections.max(cycle, WaitPaths.BY_WAITER_AGE).waiter();
       loop.send(victim.serverId(), new DetectorMessage.Nomination(victim, cycle));
     } else {

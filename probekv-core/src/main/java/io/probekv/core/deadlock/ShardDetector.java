@@ -46,6 +46,9 @@ public final class ShardDetector {
      */
     default void admitDeferredCall(TxnId txnId) {}
 
+    /** Ends the direct wait of {@code txnId}, which its client repeats through the coordinator. */
+    default void cancelDirectWait(TxnId txnId) {}
+
     /** See {@link PairLimit#recordPairs}. */
     default void recordPairs(Collection<Waiter> waiters) {}
 
@@ -299,6 +302,10 @@ public final class ShardDetector {
    */
   private void reorderQueue(WaitEdge edge) {
     if (graph.findWaiter(edge) == null) {
+      return;
+    }
+    if (edge.isDirect()) {
+      host.cancelDirectWait(edge.waiter());
       return;
     }
     for (Waiter waiter : graph.listParallelWaiters(edge)) {

@@ -131,7 +131,7 @@ public sealed interface DetectorMessage extends PeerMessage {
     }
   }
 
-  /** Asks that the waiter of {@code edge}, which is soft, join the holders. */
+  /** Asks that the waiter of a soft {@code edge} join the holders, or that a direct wait end. */
   @Tag(129)
   record Reorder(WaitEdge edge) implements ToShard {
     @Override

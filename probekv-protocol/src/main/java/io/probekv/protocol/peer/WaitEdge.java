@@ -23,6 +23,14 @@ public record WaitEdge(
     @Fixed long epoch,
     long waiterSerial,
     long blockerSerial) {
+  /** The wait id of every request that a client sends to the shard directly. No call has it. */
+  public static final int DIRECT_WAIT_ID = Integer.MAX_VALUE;
+
+  /** Returns whether the waiter's coordinator has no request that an abort could answer. */
+  public boolean isDirect() {
+    return waitId == DIRECT_WAIT_ID;
+  }
+
   /** Why the waiter cannot proceed before the blocker. */
   public enum Kind {
     /** The blocker holds the lock in a conflicting mode. */

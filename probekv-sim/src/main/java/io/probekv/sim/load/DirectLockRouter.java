@@ -47,7 +47,13 @@ final class DirectLockRouter {
     SimConnection connection = leader.openConnection(shardId);
     connection.sendRequest(
         new TxnRequest.TryLock(
-            shardId, identity, "T" + read.handle(), 3, read.exclusive(), read.keys()),
+            shardId,
+            identity,
+            "T" + read.handle(),
+            3,
+            read.exclusive(),
+            read.keys(),
+            read.handle() % 4 != 0),
         reply -> {
           connection.close();
           // A lost reply leaves a lock that the coordinator never hears of.

@@ -22,11 +22,38 @@ class ContentionAdmissionTest extends FullPoolFixture {
   }
 
   @Test
-  void requestOfALockHolderIsNotDeferred() {
+  void requestOfAHolderOfACongestedKeyIsNotDeferred() {
+    Key otherKey = fixture.cluster.findKey(4, "wallet");
+    ScriptedTransaction deep = fixture.beginHolder(Key.of("first"));
+    fixture.awaitGrant(deep.lockExclusive(Key.of("second")));
+    fixture.awaitGrant(deep.lockExclusive(otherKey));
+    deep.rollBack();
+    fixture
+        .cluster
+        .getNetwork()
+        .addFilter(envelope -> !(envelope.message() instanceof ShardMessage.PermitMessage));
+
     assertThat(
-            fixture.awaitFirstGrant(
-                List.of(fixture.beginHolder(plainKey).lockExclusive(keys.get(5)))))
+            fixture.awaitFirstGrant(List.of(holders.get(0).lockExclusive(otherKey, keys.get(5)))))
         .isLessThan(10);
+  }
+
+  @Test
+  void requestOfAHolderThatHasBlockedAnotherIsNotDeferred() {
+    assertThat(fixture.awaitFirstGrant(List.of(beginExemptHolder().lockExclusive(keys.get(5)))))
+        .isLessThan(10);
+  }
+
+  @Test
+  void privateLockGivesNoExemption() {
+    deferred.rollBack();
+    CompletableFuture<Reply> read = fixture.beginHolder(plainKey).lockExclusive(keys.get(5));
+    fixture.simulator.runForMs(100);
+    assertThat(read).isNotDone();
+
+    holders.get(0).rollBack();
+
+    assertThat(fixture.awaitFirstGrant(List.of(read))).isLessThan(20);
   }
 
   @Test
@@ -76,7 +103,7 @@ class ContentionAdmissionTest extends FullPoolFixture {
 
   @Test
   void holderIsAbortedAfterTwoSecondsOnlyWhileThePoolRefusesRequests() {
-    ScriptedTransaction blocked = fixture.beginHolder(plainKey);
+    ScriptedTransaction blocked = beginExemptHolder();
     CompletableFuture<Reply> read = blocked.lockExclusive(keys.get(0));
     fixture.simulator.runForMs(2400);
     assertThat(read).isNotDone();

@@ -34,6 +34,12 @@ class DirectWaitTest extends FullPoolFixture {
                           List.of(plainKey)))))
           .attempt();
 
+  private boolean hasCongestedLock = true;
+
+  DirectWaitTest() {
+    exemptHolder(plainKey);
+  }
+
   @Test
   void requestGetsTheHoldersWrite() {
     CompletableFuture<Reply> request = requestDirectly(keys.get(0));
@@ -55,8 +61,17 @@ class DirectWaitTest extends FullPoolFixture {
   }
 
   @Test
-  void requestDoesNotWaitWithoutABacklog() {
+  void requestWaitsWithoutABacklog() {
     endBacklog();
+
+    assertThat(requestDirectly(keys.get(0))).isNotDone();
+  }
+
+  @Test
+  void firstCongestedKeyIsRefusedWhileThePoolIsFull() {
+    hasCongestedLock = false;
+
+    assertRefused(requestDirectly(keys.get(5)));
 
     assertRefused(requestDirectly(keys.get(0)));
   }
@@ -90,7 +105,7 @@ class DirectWaitTest extends FullPoolFixture {
     fixture.awaitGrant(requestAtCoordinator(keys.get(5)));
     CompletableFuture<Reply> request = requestDirectly(keys.get(0));
     CompletableFuture<Reply> holderRead = holders.get(0).lockExclusive(keys.get(5));
-    fixture.cluster.awaitReply(request);
+    fixture.simulator.runForMs(15);
     assertRefused(request);
 
     Reply reply = fixture.cluster.awaitReply(requestAtCoordinator(keys.get(0)));
@@ -103,7 +118,8 @@ class DirectWaitTest extends FullPoolFixture {
     CompletableFuture<Reply> reply =
         leader
             .openConnection(2)
-            .sendRequest(new TxnRequest.TryLock(2, attempt, "", 2, true, List.of(key)));
+            .sendRequest(
+                new TxnRequest.TryLock(2, attempt, "", 2, true, List.of(key), hasCongestedLock));
     fixture.simulator.runForMs(10);
     return reply;
   }

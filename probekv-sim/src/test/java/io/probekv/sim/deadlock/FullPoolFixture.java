@@ -44,6 +44,25 @@ abstract class FullPoolFixture {
   }
 
   /**
+   * Lets another transaction wait briefly for {@code heldKey}, whose holder then needs no permit.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // ScriptedTransaction records every reply.
+  void exemptHolder(Key heldKey) {
+    ScriptedTransaction waiter = beginTransaction();
+    waiter.lockExclusive(heldKey);
+    fixture.simulator.runForMs(5);
+    waiter.rollBack();
+    fixture.simulator.runForMs(5);
+  }
+
+  /** Begins a transaction that holds {@link #plainKey} and needs no permit. */
+  ScriptedTransaction beginExemptHolder() {
+    ScriptedTransaction holder = fixture.beginHolder(plainKey);
+    exemptHolder(plainKey);
+    return holder;
+  }
+
+  /**
    * Ends the deferred transaction and the last holder, and runs until the shard's notices have
    * expired.
    */

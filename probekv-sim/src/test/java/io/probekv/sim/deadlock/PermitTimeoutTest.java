@@ -22,7 +22,7 @@ class PermitTimeoutTest extends FullPoolFixture {
   void keyThatALaterRequestTookGivesOverloaded() {
     ScriptedTransaction waiter = requestLock(keys.get(5));
     fixture.simulator.runForMs(800);
-    fixture.awaitGrant(fixture.beginHolder(plainKey).lockExclusive(keys.get(5)));
+    fixture.awaitGrant(beginExemptHolder().lockExclusive(keys.get(5)));
     holders.forEach(ScriptedTransaction::rollBack);
     assertErrorCode(waiter, ErrorCode.OVERLOADED);
   }

@@ -43,6 +43,7 @@ class WaitDepthTest extends FullPoolFixture {
     ScriptedTransaction waiter =
         new ScriptedTransaction(fixture.cluster.openConnection(1).beginTransaction(options));
     fixture.awaitGrant(waiter.lockExclusive(plainKey));
+    exemptHolder(plainKey);
     fixture.awaitGrant(waiter.lockExclusive(keys.get(5)));
     waiter.lockExclusive(keys.get(0));
     queueHolder(1, 5);
@@ -75,6 +76,7 @@ class WaitDepthTest extends FullPoolFixture {
     lengthenBacklog();
     ScriptedTransaction young = fixture.beginTransaction(1, 2_000_000);
     fixture.awaitGrant(young.lockExclusive(plainKey));
+    exemptHolder(plainKey);
     fixture.awaitGrant(young.lockExclusive(keys.get(5)));
     queueHolder(1, 5);
     queueHolder(2, 1);
@@ -86,7 +88,7 @@ class WaitDepthTest extends FullPoolFixture {
   @Test
   void refusingPoolEndsTheLongWaitOfAReadButNotThatOfAnAdd() {
     lengthenBacklog();
-    ScriptedTransaction reader = fixture.beginHolder(plainKey);
+    ScriptedTransaction reader = beginExemptHolder();
     reader.lockExclusive(keys.get(0));
     SimTransaction payment = fixture.cluster.openConnection(1).beginTransaction();
     fixture.cluster.awaitReply(payment.readForUpdate(fixture.cluster.findKey(3, "payer")));

@@ -8,6 +8,7 @@ import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.leader.ValueAttributes;
 import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.LockMode;
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Grants the locks that a client requests at this leader instead of at its coordinator, which saves
  * two hops. A refused request is repeated through the coordinator, where the deadlock detector
- * expects every wait to start. Under a backlog, a request for a congested key first waits briefly
- * in {@link DirectWaits}.
+ * expects every wait to start. So is a transaction's first request for a congested key, which needs
+ * a permit. Its later requests wait briefly in {@link DirectWaits}.
  *
  * <p>The coordinator learns of a grant from the client's next request. If that never comes, the
  * {@code OwnerMonitor} releases the locks.
@@ -38,6 +39,12 @@ import org.jspecify.annotations.Nullable;
 public final class DirectLocker implements LeaderComponent {
   public static final Reply REFUSED =
       Reply.Failure.of(ErrorCode.ABORTED, "request these locks through the coordinator");
+
+  private static final Reply WAIT_ENDED =
+      Reply.Failure.of(
+          ErrorCode.ABORTED,
+          FailureReason.DIRECT_WAIT_ENDED,
+          "repeat this wait through the coordinator");
 
   /** Larger values are read under the budgets of the usual path. */
   private static final int MAX_VALUE_BYTES = 4 << 10;
@@ -128,7 +135,7 @@ public final class DirectLocker implements LeaderComponent {
   }
 
   private void lockCachedKeys(TxnRequest.TryLock request, Consumer<Reply> onReply) {
-    if (!admitsRequest(request)) {
+    if (!admitsRequest(request) || needsPermit(request)) {
       onReply.accept(REFUSED);
       return;
     }
@@ -174,6 +181,14 @@ public final class DirectLocker implements LeaderComponent {
             == null;
   }
 
+  private boolean needsPermit(TxnRequest.TryLock request) {
+    LockMode mode = request.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED;
+    return !request.hasCongestedLock()
+        && locks
+            .getAdmission()
+            .hasCongestedKey(request.keys(), mode, request.attempt().readsUncommitted());
+  }
+
   private boolean mayWait(TxnRequest.TryLock request) {
     Key key = request.keys().get(0);
     ShardTransaction transaction = registry.findTransaction(request.attempt().txnId());
@@ -181,7 +196,7 @@ public final class DirectLocker implements LeaderComponent {
     return request.attempt().readsUncommitted()
         && request.exclusive()
         && request.keys().size() == 1
-        && locks.getPermits().hasBacklog(key)
+        && request.hasCongestedLock()
         && (transaction == null || locks.getTable().getHeldMode(transaction, key) == null);
   }
 
@@ -213,11 +228,11 @@ public final class DirectLocker implements LeaderComponent {
       return new Reply.Failure(
           ErrorCode.ABORTED, ShardMessage.CheckWaitDepth.ABORT_REASON, transaction.getAge(), null);
     }
+    if (result == DirectWaits.Result.CANCELLED) {
+      return WAIT_ENDED;
+    }
     // After a refusal the lock stays, and serves the same request from the coordinator.
-    return result == DirectWaits.Result.GRANTED
-            && servesKeys(request.keys())
-            && canGrantKeys(request.keys())
-            && canReadValues(request)
+    return servesKeys(request.keys()) && canGrantKeys(request.keys()) && canReadValues(request)
         ? readValues(transaction, request)
         : REFUSED;
   }

@@ -8,14 +8,16 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.CoordinatorMessage;
+import io.probekv.protocol.peer.WaitEdge;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * The direct requests that are in a lock queue. The deadlock detector does not follow these waits,
- * so each ends after {@link #MAX_WAIT_MS} whatever other transactions do.
+ * The direct requests that are in a lock queue. The deadlock detector cancels those that it finds
+ * on a cycle, and each ends after {@link #MAX_WAIT_MS} whatever other transactions do. The client
+ * then repeats the request through its coordinator.
  */
 final class DirectWaits {
   /** How a wait ends. Only after {@code GRANTED} does the transaction hold the lock. */
@@ -26,9 +28,9 @@ final class DirectWaits {
   }
 
   /** The wait id of every direct request, which no call has. */
-  static final int WAIT_ID = Integer.MAX_VALUE;
+  static final int WAIT_ID = WaitEdge.DIRECT_WAIT_ID;
 
-  /** It delays the detection of a cycle, and a lock timeout, by as much. */
+  /** It delays a lock timeout by as much, and the detection of a cycle if a probe is lost. */
   private static final long MAX_WAIT_MS = 50;
 
   private record Wait(

@@ -41,6 +41,7 @@ public final class LockedReader {
           transaction.addReadStripedKey(acquire.keys().get(i));
         }
       }
+      boolean blocksOthers = locks.getDetector().takeBlockingNotice(transaction);
       CoordinatorMessage.Granted granted =
           new CoordinatorMessage.Granted(
               acquire.txnId(),
@@ -48,12 +49,12 @@ public final class LockedReader {
               transaction.lockToken,
               context.clock.nextTimestamp(),
               !transaction.dependencies.isEmpty(),
-              locks.getDetector().takeBlockingNotice(transaction),
+              blocksOthers,
               context.loop.getQueueingDelayMicros(),
               values,
               attributes.getKinds(),
               attributes.getTtlsMs(),
-              locks.getAdmission().isFirstCongestedCall(acquire));
+              locks.getAdmission().isFirstCongestedCall(acquire, blocksOthers));
       if (acquire.confirmsLeadership()) {
         context.replica.confirmLeadership(() -> environment.sendResponse(granted));
       } else {

@@ -4,6 +4,8 @@ import io.probekv.core.deadlock.TrackedTransaction;
 import io.probekv.core.txn.context.CoordinatorContext;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.WaitEdge;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,8 +27,6 @@ public final class WaitChain {
 
   /** The shard at which a direct request of it is queued, or 0. */
   private int directShardId;
-
-  private int directWaitId;
 
   /** {@code calls} is a live view of the unanswered calls of {@code transaction}. */
   public WaitChain(
@@ -61,6 +61,7 @@ public final class WaitChain {
   public void onReadStarted() {
     // The report of the direct wait's end may have been lost.
     directShardId = 0;
+    context.detector().onWaitEnded(transaction, WaitEdge.DIRECT_WAIT_ID, false);
     checkWaitDepth();
   }
 
@@ -80,9 +81,16 @@ public final class WaitChain {
   }
 
   private void handleDirectWait(CoordinatorMessage.DirectWait wait) {
+    if (!wait.isQueued() && directShardId != 0 && directShardId != wait.shardId()) {
+      // The report of the next wait has overtaken this one.
+      return;
+    }
     directShardId = wait.isQueued() ? wait.shardId() : 0;
-    directWaitId = wait.waitId();
     if (wait.isQueued()) {
+      // An earlier release would nominate a cycle with a direct wait.
+      if (context.clusterVersion().getAsInt() >= ClusterVersions.THIRD) {
+        context.detector().onDirectWaitStarted(transaction, directShardId);
+      }
       checkWaitDepth();
     } else {
       context.detector().onWaitEnded(transaction, wait.waitId(), wait.blocksOthers());
@@ -101,7 +109,7 @@ public final class WaitChain {
           new ShardMessage.CheckWaitDepth(
               calls.isEmpty() ? directShardId : calls.get(0).getShardId(),
               transaction.getTxnId(),
-              calls.isEmpty() ? directWaitId : calls.get(0).getWaitId()));
+              calls.isEmpty() ? WaitEdge.DIRECT_WAIT_ID : calls.get(0).getWaitId()));
     }
   }
 }

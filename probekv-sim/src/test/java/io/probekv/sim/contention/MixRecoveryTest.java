@@ -1,0 +1,30 @@
+package io.probekv.sim.contention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Contending transactions return to their earlier latency after a stall, in simulated time. */
+class MixRecoveryTest {
+  private final MixCommand command = new MixCommand();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void groupTransfersBehindAnIdempotencyRecordRecoverFromAPause(boolean isExplicit) {
+    command.mix.locksRecord = true;
+    command.isExplicit = isExplicit;
+    command.rates = Collections.nCopies(6, isExplicit ? 400 : 800);
+    command.pausesMsBySecond = Map.of(2, 300);
+
+    List<MixCommand.Second> seconds = command.measureSeconds();
+
+    assertThat(seconds).allMatch(second -> second.failureCount == 0);
+    assertThat(seconds.get(5).getCommitCount()).isGreaterThan(command.rates.get(5) * 4 / 5);
+    assertThat(seconds.get(5).getPercentileMs(50))
+        .isLessThan(2 * seconds.get(1).getPercentileMs(50));
+  }
+}
