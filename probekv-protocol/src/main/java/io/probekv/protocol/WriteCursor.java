@@ -157,7 +157,7 @@ public final class WriteCursor implements KeyView {
 
   @Override
   public int getKeyHash() {
-    return list.getKeyHash(this);
+    return list.getKeyHash(index);
   }
 
   @Override

@@ -27,7 +27,7 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
   private static final int SLOT = 2;
   private static final int FIELD_COUNT = 3;
 
-  /** Marks a computed slot. Hashes and slots are computed on first use; a race only repeats it. */
+  /** Marks a computed slot. It is computed on first use; a race only repeats it. */
   private static final int HAS_SLOT = Key.SLOT_COUNT;
 
   /** An index starts no larger than this, so a false count cannot allocate more than its writes. */
@@ -90,6 +90,9 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
         index = Arrays.copyOf(index, Math.min(count, 2 * i) * FIELD_COUNT);
       }
       index[i * FIELD_COUNT + END_OFFSET] = offset - startOffset;
+      int keyEnd = cursor.getKeyOffset() + cursor.getKeyLength();
+      int baseHash = KeyHashes.computeBaseHash(input.getBuffer(), cursor.getKeyOffset(), keyEnd);
+      index[i * FIELD_COUNT + HASH] = KeyHashes.toStripeHash(baseHash, cursor.getStripeIndex());
       sizeBytes += cursor.getSizeBytes();
     }
     return new WriteList(input.readRaw(offset - startOffset), index, sizeBytes, false);
@@ -164,17 +167,9 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
     return index[writeIndex * FIELD_COUNT + END_OFFSET];
   }
 
-  /** Returns the hash of the key at {@code cursor}, which is on this list. */
-  int getKeyHash(WriteCursor cursor) {
-    int field = cursor.getIndex() * FIELD_COUNT + HASH;
-    if (index[field] == 0) {
-      int start = cursor.getKeyOffset();
-      index[field] =
-          KeyHashes.toStripeHash(
-              KeyHashes.computeBaseHash(bytes, start, start + cursor.getKeyLength()),
-              cursor.getStripeIndex());
-    }
-    return index[field];
+  /** Equals the {@link Key#hashCode} of a write's key. */
+  public int getKeyHash(int writeIndex) {
+    return index[writeIndex * FIELD_COUNT + HASH];
   }
 
   /** Returns the slot of the key at {@code cursor}, which is on this list. */
@@ -182,7 +177,7 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
     int field = cursor.getIndex() * FIELD_COUNT + SLOT;
     if (index[field] == 0) {
       int start = cursor.getKeyOffset();
-      int baseHash = KeyHashes.toBaseHash(getKeyHash(cursor), cursor.getStripeIndex());
+      int baseHash = KeyHashes.toBaseHash(cursor.getKeyHash(), cursor.getStripeIndex());
       int baseSlot =
           KeyHashes.computeBaseSlot(bytes, start, start + cursor.getKeyLength(), baseHash);
       index[field] = HAS_SLOT | KeyHashes.toStripeSlot(baseSlot, cursor.getStripeIndex());
@@ -227,7 +222,7 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
       } else {
         InlineWrites.write(output, write);
         hasAdditions = true;
-        endWrite(write.getSizeBytes(), 0, 0);
+        endWrite(write.getSizeBytes(), write.key().hashCode(), 0);
       }
     }
 
@@ -239,12 +234,12 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
       output.writeVarLong(ttlMs);
       output.writeByte(kind.toByte());
       hasAdditions |= WriteCursor.isAddedKind(kind);
-      endWrite(key.getKeyLength() + valueLength, 0, 0);
+      endWrite(key.getKeyLength() + valueLength, key.getKeyHash(), 0);
     }
 
     public void appendDelete(KeyView key) {
       startWrite(WriteCursor.DELETE_TAG, key, key.getStripeIndex());
-      endWrite(key.getKeyLength(), 0, 0);
+      endWrite(key.getKeyLength(), key.getKeyHash(), 0);
     }
 
     public void appendAdd(KeyView key, long delta, long floor) {
@@ -256,10 +251,11 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
       startWrite(WriteCursor.ADD_TAG, key, stripeIndex);
       output.writeVarLong(delta);
       output.writeFixedLong(floor);
-      endWrite(key.getKeyLength(), 0, 0);
+      int baseHash = KeyHashes.toBaseHash(key.getKeyHash(), key.getStripeIndex());
+      endWrite(key.getKeyLength(), KeyHashes.toStripeHash(baseHash, stripeIndex), 0);
     }
 
-    /** Appends the write at {@code cursor}, with its hash and slot if they are computed. */
+    /** Appends the write at {@code cursor}, with its hash and its slot. */
     public void appendCopy(WriteCursor cursor) {
       WriteList source = cursor.getList();
       int startOffset = source.getStartOffset(cursor.getIndex());

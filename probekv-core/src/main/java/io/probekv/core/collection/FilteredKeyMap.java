@@ -66,7 +66,11 @@ public final class FilteredKeyMap<V> extends AbstractMap<Key, V> {
   }
 
   private boolean mayContain(Object key) {
-    int hash = ((Key) key).hashCode();
+    return mayContainHash(((Key) key).hashCode());
+  }
+
+  /** Returns false only if no key has {@code hash}. */
+  public boolean mayContainHash(int hash) {
     return (getMask(hash) & ~words[getWordIndex(hash)]) == 0;
   }
 

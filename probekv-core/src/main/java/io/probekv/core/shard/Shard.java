@@ -19,7 +19,7 @@ import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
-import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
@@ -292,7 +292,7 @@ public final class Shard implements StateMachine {
     onClosed.run();
   }
 
-  List<Write> getPreparedWrites(TxnId txnId) {
+  WriteList getPreparedWrites(TxnId txnId) {
     return state.getTransactions().getPreparedWrites(txnId);
   }
 

@@ -10,7 +10,7 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.KeyPrefetcher;
-import io.probekv.core.shard.data.VersionCache;
+import io.probekv.core.shard.data.ValueTable;
 import io.probekv.core.shard.environment.ShardEnvironment;
 import io.probekv.core.shard.locking.DirectLocker;
 import io.probekv.core.shard.read.SnapshotPins;
@@ -46,7 +46,7 @@ public final class ShardHost {
   private static final long TICK_MS = 25;
 
   private final ShardEnvironment environment;
-  private final VersionCache cache;
+  private final ValueTable cache;
   private final SnapshotPins pins;
   private final ContentionSampler contention;
   private final KeyPrefetcher prefetcher;
@@ -63,7 +63,7 @@ public final class ShardHost {
       StripeSettings stripeSettings,
       FlowSettings flow,
       Map<TxnId, Long> shutdownHolders) {
-    cache = new VersionCache(cacheBytes);
+    cache = new ValueTable(cacheBytes);
     KeyLoader keyLoader = new KeyLoader(store, cache, loop.getMeters(), loop::getMonotonicMicros);
     this.environment =
         new ShardEnvironment(

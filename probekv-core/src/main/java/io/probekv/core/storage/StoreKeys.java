@@ -1,6 +1,7 @@
 package io.probekv.core.storage;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.KeyView;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -59,8 +60,12 @@ public final class StoreKeys {
         encodeMetadataKey(groupId, directory + "/"), encodeMetadataKey(groupId, directory + "0"));
   }
 
-  public static byte[] encodeDataKey(Key key) {
-    return encodeDataKey(key.getSlot(), key.getBytes());
+  public static byte[] encodeDataKey(KeyView key) {
+    byte[] storeKey = new byte[DATA_HEADER_BYTES + key.getKeyLength()];
+    writeDataHeader(key.getSlot(), storeKey, 0);
+    System.arraycopy(
+        key.getKeyBuffer(), key.getKeyOffset(), storeKey, DATA_HEADER_BYTES, key.getKeyLength());
+    return storeKey;
   }
 
   /**
@@ -68,16 +73,18 @@ public final class StoreKeys {
    */
   public static byte[] encodeDataKey(int slot, byte[] suffix) {
     byte[] storeKey = new byte[DATA_HEADER_BYTES + suffix.length];
-    writeDataKey(slot, suffix, storeKey, 0);
+    writeDataHeader(slot, storeKey, 0);
+    System.arraycopy(suffix, 0, storeKey, DATA_HEADER_BYTES, suffix.length);
     return storeKey;
   }
 
-  /** Like {@link #encodeDataKey(int, byte[])}, into {@code output} at {@code offset}. */
-  public static void writeDataKey(int slot, byte[] suffix, byte[] output, int offset) {
+  /**
+   * Writes what precedes the bytes of a key in {@code slot}, into {@code output} at {@code offset}.
+   */
+  public static void writeDataHeader(int slot, byte[] output, int offset) {
     output[offset] = (byte) (DATA_PREFIX + (slot >>> 16));
     output[offset + 1] = (byte) (slot >>> 8);
     output[offset + 2] = (byte) slot;
-    System.arraycopy(suffix, 0, output, offset + DATA_HEADER_BYTES, suffix.length);
   }
 
   /** Moves the user's key {@code storeKey} to the partition {@code index}. */

@@ -2,7 +2,9 @@ package io.probekv.core.storage;
 
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.ValueKind;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,8 @@ public final class StoredValues {
   public static final int MAX_HEADER_BYTES = 1 + Long.BYTES;
 
   private static final int EXPIRY_FLAG = 1;
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   /** Indexed by the stored code, so a new kind goes last. Format 1 always wrote code 0. */
   private static final ValueKind[] KINDS = {
@@ -31,20 +35,38 @@ public final class StoredValues {
   private StoredValues() {}
 
   public static byte[] encodeValue(byte[] value, long expiry, ValueKind kind) {
-    int headerBytes = expiry == NO_EXPIRY ? 1 : MAX_HEADER_BYTES;
-    byte[] stored = new byte[headerBytes + value.length];
-    stored[0] = (byte) (getKindCode(kind) << 1);
-    if (expiry != NO_EXPIRY) {
-      stored[0] |= EXPIRY_FLAG;
-      ByteBuffer.wrap(stored).putLong(1, expiry);
-    }
-    System.arraycopy(value, 0, stored, headerBytes, value.length);
+    byte[] stored = new byte[getHeaderBytes(expiry) + value.length];
+    System.arraycopy(value, 0, stored, writeHeader(stored, 0, expiry, kind), value.length);
     return stored;
+  }
+
+  public static int getHeaderBytes(long expiry) {
+    return expiry == NO_EXPIRY ? 1 : MAX_HEADER_BYTES;
+  }
+
+  /** Starts a stored value at {@code offset}, and returns the offset of the user's bytes. */
+  public static int writeHeader(byte[] output, int offset, long expiry, ValueKind kind) {
+    output[offset] = (byte) (getKindCode(kind) << 1);
+    if (expiry != NO_EXPIRY) {
+      output[offset] |= EXPIRY_FLAG;
+      LONG.set(output, offset + 1, expiry);
+    }
+    return offset + getHeaderBytes(expiry);
+  }
+
+  /** Returns the kind that the stored value at {@code offset} was written with. */
+  public static ValueKind getExactKind(byte[] bytes, int offset) {
+    return KINDS[(bytes[offset] & 0xFF) >> 1];
   }
 
   /** Returns the kind of {@code stored}, which is {@code PLAIN} for a missing value. */
   public static ValueKind getKind(byte @Nullable [] stored) {
-    ValueKind kind = stored == null ? ValueKind.PLAIN : KINDS[(stored[0] & 0xFF) >> 1];
+    return stored == null ? ValueKind.PLAIN : getKind(stored, 0);
+  }
+
+  /** Returns the kind of the stored value that starts at {@code offset}. */
+  public static ValueKind getKind(byte[] bytes, int offset) {
+    ValueKind kind = getExactKind(bytes, offset);
     return kind.isStriped() ? ValueKind.STRIPED : kind;
   }
 
@@ -53,7 +75,7 @@ public final class StoredValues {
    * that starts at {@code offset}. A striped value has no meaning unless it is whole.
    */
   public static int computeReadLimit(byte[] bytes, int offset, int prefixBytes) {
-    return KINDS[(bytes[offset] & 0xFF) >> 1].isStriped() ? Integer.MAX_VALUE : prefixBytes;
+    return getExactKind(bytes, offset).isStriped() ? Integer.MAX_VALUE : prefixBytes;
   }
 
   public static long getExpiry(byte @Nullable [] stored) {
@@ -62,9 +84,7 @@ public final class StoredValues {
 
   /** Returns the expiry time of the stored value that starts at {@code offset}. */
   public static long getExpiry(byte[] bytes, int offset) {
-    return (bytes[offset] & EXPIRY_FLAG) == 0
-        ? NO_EXPIRY
-        : ByteBuffer.wrap(bytes).getLong(offset + 1);
+    return (bytes[offset] & EXPIRY_FLAG) == 0 ? NO_EXPIRY : (long) LONG.get(bytes, offset + 1);
   }
 
   /** Returns the user's bytes, or null for a missing value. */

@@ -5,6 +5,9 @@ import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.stripe.EpochSums;
 import io.probekv.protocol.stripe.StripedCounter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class StoredCounters {
   /** The bytes of a stored value that {@link #isBinaryStripe} needs. */
   public static final int STRIPE_PREFIX_BYTES = 1 + Long.BYTES + Short.BYTES;
+
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private StoredCounters() {}
 
@@ -37,6 +43,17 @@ public final class StoredCounters {
             : Decimals.parseLong(StoredValues.decodeValue(stored)).orElseThrow();
     return StoredValues.encodeValue(
         Decimals.formatLong(counter + delta), StoredValues.NO_EXPIRY, ValueKind.PLAIN);
+  }
+
+  /** Returns whether the stored value at {@code offset} has the layout of a base value. */
+  public static boolean canAddInPlace(byte[] bytes, int offset) {
+    return StoredValues.getExactKind(bytes, offset).isStriped()
+        && StoredValues.getExpiry(bytes, offset) == StoredValues.NO_EXPIRY;
+  }
+
+  /** Like {@link #addDelta}, for a value that allows it. Its number follows the flag byte. */
+  public static void addInPlace(byte[] bytes, int offset, long delta) {
+    LONG.set(bytes, offset + 1, (long) LONG.get(bytes, offset + 1) + delta);
   }
 
   /**

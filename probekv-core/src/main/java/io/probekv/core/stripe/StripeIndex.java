@@ -2,19 +2,19 @@ package io.probekv.core.stripe;
 
 import io.probekv.core.collection.FilteredKeyMap;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.KeyView;
 import io.probekv.protocol.stripe.StripedKey;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of one replica whose latest value is a {@link
  * io.probekv.protocol.stripe.StripedCounter}. Checkpoints store it.
  */
 public final class StripeIndex {
-  private final Map<Key, Integer> stripeCounts = new FilteredKeyMap<>();
+  private final FilteredKeyMap<Integer> stripeCounts = new FilteredKeyMap<>();
 
   /** How many of each key's stripes every member of the shard is known to have in its log. */
   private final Map<Key, Integer> confirmedCounts = new LinkedHashMap<>();
@@ -95,11 +95,12 @@ public final class StripeIndex {
     return lastMergeTimestamp > timestamp;
   }
 
-  public void recordValue(Key key, byte @Nullable [] stored, long commitTimestamp) {
-    int stripeCount = StoredCounters.getStripeCount(stored);
-    if (stripeCount == 0 && stripeCounts.isEmpty()) {
+  /** Records a write of a value that lists {@code stripeCount} stripes. */
+  public void recordValue(KeyView view, int stripeCount, long commitTimestamp) {
+    if (stripeCount == 0 && !stripeCounts.mayContainHash(view.getKeyHash())) {
       return;
     }
+    Key key = view.toKey();
     Integer previous =
         stripeCount == 0 ? stripeCounts.remove(key) : stripeCounts.put(key, stripeCount);
     if (previous != null && previous > stripeCount) {

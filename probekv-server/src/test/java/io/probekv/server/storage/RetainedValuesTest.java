@@ -9,7 +9,7 @@ import io.probekv.core.shard.data.PinnedSnapshot;
 import io.probekv.core.shard.data.RetainedSnapshot;
 import io.probekv.core.shard.data.RetainedSnapshots;
 import io.probekv.core.shard.data.ShardData;
-import io.probekv.core.shard.data.VersionCache;
+import io.probekv.core.shard.data.ValueTable;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
@@ -112,7 +112,7 @@ class RetainedValuesTest {
 
   private static ShardData createData(Store store, RetainedSnapshots snapshots) {
     KeyLoader loader =
-        new KeyLoader(store, new VersionCache(64 << 20), new SimpleMeterRegistry(), () -> 0);
+        new KeyLoader(store, new ValueTable(64 << 20), new SimpleMeterRegistry(), () -> 0);
     return new ShardData(loader, loader.getStore(), 0, ExpiryCutoff.INITIAL, snapshots);
   }
 

@@ -10,7 +10,7 @@ import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.PinnedSnapshot;
 import io.probekv.core.shard.data.RetainedSnapshots;
 import io.probekv.core.shard.data.ShardData;
-import io.probekv.core.shard.data.VersionCache;
+import io.probekv.core.shard.data.ValueTable;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.SnapshotTooOldException;
 import io.probekv.core.storage.Store;
@@ -52,7 +52,7 @@ class ShardDataTest {
   private final SimDisk disk = new SimDisk(simulator);
   private final Store store = openStore();
   private final KeyLoader loader =
-      new KeyLoader(store, new VersionCache(16 << 10), new SimpleMeterRegistry(), () -> 0);
+      new KeyLoader(store, new ValueTable(16 << 10), new SimpleMeterRegistry(), () -> 0);
   private final Map<Key, TreeMap<Long, Commit>> history = new TreeMap<>();
   private ShardData data = openData(0);
   private long now = 100;

@@ -75,7 +75,7 @@ public final class KeyLoader {
   }
 
   private final Store store;
-  private final VersionCache cache;
+  private final ValueTable cache;
   private final Counter loadedKeyCounter;
   private final Counter blockingReadCounter;
   private final Timer missTimer;
@@ -85,8 +85,7 @@ public final class KeyLoader {
   private final LoadQueue smallLoads = new LoadQueue(64, 1, 6400);
   private final LoadQueue largeLoads = new LoadQueue(16, 16, 50_000);
 
-  public KeyLoader(
-      Store store, VersionCache cache, MeterRegistry meters, LongSupplier clockMicros) {
+  public KeyLoader(Store store, ValueTable cache, MeterRegistry meters, LongSupplier clockMicros) {
     this.clockMicros = clockMicros;
     missTimer = LatencyTimers.getCacheMissTimer(meters);
     this.store = store;
@@ -103,7 +102,7 @@ public final class KeyLoader {
     return cache.getPrefetcher();
   }
 
-  VersionCache getCache() {
+  ValueTable getCache() {
     return cache;
   }
 
@@ -172,7 +171,7 @@ public final class KeyLoader {
     }
     queue.readCount++;
     load.readCount++;
-    VersionCache.Mark mark = cache.createMark(cache.getEndPosition());
+    ValueTable.Mark mark = cache.createMark(cache.getEndPosition());
     long startMicros = clockMicros.getAsLong();
     store.read(
         () -> readValues(load.data.getStore(), keys),
@@ -201,7 +200,7 @@ public final class KeyLoader {
       Load load,
       List<Key> keys,
       List<byte @Nullable []> values,
-      VersionCache.Mark mark) {
+      ValueTable.Mark mark) {
     queue.readCount--;
     load.readCount--;
     loadedKeyCounter.increment(values.size());

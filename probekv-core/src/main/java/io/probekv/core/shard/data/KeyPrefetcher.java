@@ -1,72 +1,72 @@
 package io.probekv.core.shard.data;
 
 import io.probekv.protocol.Key;
-import io.probekv.protocol.Write;
+import io.probekv.protocol.KeyView;
+import io.probekv.protocol.WriteList;
 import java.util.List;
 
 /**
- * Loads the versions of a batch of keys into the CPU's cache, and has no other effect. The loads of
+ * Loads the entries of a batch of keys into the CPU's cache, and has no other effect. The loads of
  * one pass over the batch are independent, so their misses overlap; those of a lookup do not. See
  * journal/measurements/payment-cost.md.
  */
 public final class KeyPrefetcher {
-  /** Further keys of a batch are ignored, because their versions would evict the first ones. */
+  /** Further keys of a batch are ignored, because their entries would evict the first ones. */
   private static final int MAX_KEY_COUNT = 1024;
 
-  private final VersionCache cache;
-  private final int[] keyHashes = new int[MAX_KEY_COUNT];
+  private final EntryIndex index;
+  private final EntryRings rings;
 
-  /** Positions, and a last element that keeps the compiler from dropping the reads. */
-  private final long[] positions = new long[MAX_KEY_COUNT + 1];
+  /** Key hashes, which {@link #prefetchKeys} replaces with addresses. */
+  private final int[] items = new int[MAX_KEY_COUNT];
 
   private int keyCount;
 
-  KeyPrefetcher(VersionCache cache) {
-    this.cache = cache;
+  /** Keeps the compiler from dropping the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private long touchedSum;
+
+  KeyPrefetcher(EntryIndex index, EntryRings rings) {
+    this.index = index;
+    this.rings = rings;
+  }
+
+  public void addKey(KeyView key) {
+    if (keyCount < MAX_KEY_COUNT) {
+      items[keyCount++] = key.getKeyHash();
+    }
   }
 
   public void addKeys(List<Key> keys) {
     for (int i = 0; i < keys.size() && keyCount < MAX_KEY_COUNT; i++) {
-      keyHashes[keyCount++] = keys.get(i).hashCode();
+      items[keyCount++] = keys.get(i).hashCode();
     }
   }
 
-  public void addWrites(List<Write> writes) {
+  public void addWrites(WriteList writes) {
     for (int i = 0; i < writes.size() && keyCount < MAX_KEY_COUNT; i++) {
-      keyHashes[keyCount++] = writes.get(i).key().hashCode();
+      items[keyCount++] = writes.getKeyHash(i);
     }
   }
 
-  /** Loads the hash chains of the keys that were added since the previous call. */
+  /** Loads the entries of the keys that were added since the previous call. */
   public void prefetchKeys() {
-    int chainCount = keyCount;
+    long sum = 0;
+    for (int i = 0; i < keyCount; i++) {
+      sum += index.touchHome(items[i]);
+    }
+    // This pass branches on the loaded cells, which would end the overlap in the previous one.
+    int addressCount = 0;
+    for (int i = 0; i < keyCount; i++) {
+      int cell = index.findFirst(items[i]);
+      if (cell != EntryIndex.NOT_FOUND) {
+        items[addressCount++] = index.getAddress(cell);
+      }
+    }
+    for (int i = 0; i < addressCount; i++) {
+      sum += rings.touchEntry(items[i]);
+    }
+    touchedSum = sum;
     keyCount = 0;
-    for (int i = 0; i < chainCount; i++) {
-      positions[i] = cache.getChainStart(keyHashes[i]);
-    }
-    while (chainCount > 0) {
-      chainCount = removeEndedChains(chainCount);
-      for (int i = 0; i < chainCount; i++) {
-        positions[MAX_KEY_COUNT] += cache.getVersion(positions[i]).touchBytes();
-      }
-      // This pass branches on the loaded bytes, which would end the overlap in the previous one.
-      for (int i = 0; i < chainCount; i++) {
-        Version version = cache.getVersion(positions[i]);
-        positions[i] =
-            version.getKeyHash() == keyHashes[i] ? Version.NO_POSITION : version.getNextInBucket();
-      }
-    }
-  }
-
-  /** Keeps those of the first {@code chainCount} chains that continue, and returns their number. */
-  private int removeEndedChains(int chainCount) {
-    int remainingCount = 0;
-    for (int i = 0; i < chainCount; i++) {
-      long position = positions[i];
-      positions[remainingCount] = position;
-      keyHashes[remainingCount] = keyHashes[i];
-      remainingCount += cache.isRetained(position) ? 1 : 0;
-    }
-    return remainingCount;
   }
 }

@@ -209,12 +209,12 @@ public final class RetainedSnapshots {
   }
 
   /** Precedes a write of {@code key}. {@code newest} may be null if the store has its value. */
-  void recordWrite(Key key, @Nullable Version newest) {
+  void recordWrite(Key key, @Nullable TableEntry newest) {
     PendingValue value = null;
     for (Entry entry : entries) {
       if (entry.snapshot.hasSlot(key.getSlot()) && !entry.pendingValues.containsKey(key)) {
         if (value == null) {
-          value = new PendingValue(newest == null ? null : encodeValue(newest.copyValue()), false);
+          value = new PendingValue(newest == null ? null : encodeValue(newest.copyStored()), false);
         }
         entry.pendingValues.put(key, value);
       }

@@ -11,11 +11,13 @@ import io.probekv.core.storage.StoredValues;
 import io.probekv.core.stripe.StoredCounters;
 import io.probekv.core.stripe.StripeIndex;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.KeyView;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.stripe.EpochSums;
 import io.probekv.protocol.stripe.StripeValue;
+import io.probekv.protocol.stripe.StripedCounter;
 import io.probekv.protocol.stripe.StripedKey;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -29,8 +31,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The committed keys of one replica: the store, overlaid with the versions in the loop's cache.
- * Values are in {@link StoredValues} form.
+ * The committed keys of one replica: the store, overlaid with the loop's {@link ValueTable}. Values
+ * are in {@link StoredValues} form.
  *
  * <p>Callers load keys before they read or add to them. A key that was evicted in between is read
  * from the store on the loop, so a missing load costs time and never a wrong value.
@@ -39,7 +41,7 @@ public final class ShardData {
   /** Bounds one checkpoint, and with it the memory of a replica whose store falls behind. */
   public static final long MAX_DIRTY_BYTES = 32 << 20;
 
-  private static final long NO_LIMIT = Long.MAX_VALUE;
+  private static final long NO_LIMIT = DirtyEntries.NO_POSITION;
   private static final double NEAR_EVICTION_AGE = 0.75;
 
   /** The share of {@link #MAX_DIRTY_BYTES}, and of the cache, that bulk writes may fill. */
@@ -49,21 +51,27 @@ public final class ShardData {
   private static final int MAX_STORE_LOOKUPS = 64;
 
   /** The objects that hold one earlier value of a snapshot, while it is read and then pinned. */
-  private static final int EARLIER_VALUE_OVERHEAD_BYTES = 150;
+  private static final int EARLIER_VALUE_OVERHEAD_BYTES = 200;
+
+  /** Examining this many undo records takes about a millisecond. */
+  private static final int MAX_CHEAP_RECORD_COUNT = 90_000;
 
   /**
    * Retained snapshots take larger values from the store: one commit can replace the whole cache.
    */
-  private static final int MAX_COPIED_VERSION_BYTES = 256;
+  private static final int MAX_COPIED_ENTRY_BYTES = 256;
 
   private final KeyLoader loader;
-  private final VersionCache cache;
+  private final ValueTable cache;
+  private final UndoLog undoLog;
+  private final NewValue newValue;
+  private final DirtyEntries dirty = new DirtyEntries();
   private final Store store;
   private final StripeIndex stripeIndex = new StripeIndex();
   private final ExpiryHistory expiryHistory;
   private final RetainedSnapshots retainedSnapshots;
 
-  /** Versions before this position belong to an earlier replica of the same slots. */
+  /** Entries before this journal position belong to an earlier replica of the same slots. */
   private final long firstValidPosition;
 
   /** The store had commits up to this timestamp, without their history, when the replica opened. */
@@ -73,13 +81,7 @@ public final class ShardData {
 
   private final LongSupplier evictionLimit = this::getFirstUnwrittenPosition;
 
-  /** The position of the newest version of each key that changed since the last checkpoint. */
-  private LongArrayList dirtyPositions = new LongArrayList();
-
-  private long firstDirtyPosition = NO_LIMIT;
   private long firstCheckpointPosition = NO_LIMIT;
-  private long dirtyBytes;
-  private long visitedVersionCount;
   private boolean isClosed;
 
   public ShardData(
@@ -92,6 +94,8 @@ public final class ShardData {
     this.expiryHistory = new ExpiryHistory(cutoff);
     this.loader = loader;
     this.cache = loader.getCache();
+    this.undoLog = cache.getUndoLog();
+    this.newValue = cache.getNewValue();
     this.store = store;
     this.openTimestamp = openTimestamp;
     this.firstValidPosition = cache.markGenerationStart();
@@ -107,28 +111,54 @@ public final class ShardData {
   }
 
   /** Returns the newest value, even if it has expired. */
-  public byte @Nullable [] readLatest(Key key) {
+  public byte @Nullable [] readLatest(KeyView key) {
     return readLatest(key, Integer.MAX_VALUE);
   }
 
-  /** Like {@link #readLatest(Key)}, but may omit the user's bytes after {@code prefixBytes}. */
-  public byte @Nullable [] readLatest(Key key, int prefixBytes) {
-    return cache.getVersion(loadNewest(key)).copyValue(prefixBytes);
+  /** Like {@link #readLatest(KeyView)}, but may omit the user's bytes after {@code prefixBytes}. */
+  public byte @Nullable [] readLatest(KeyView key, int prefixBytes) {
+    TableEntry entry = readEntry(key);
+    return ValueFields.copyStored(entry.getBytes(), entry.getValueField(), prefixBytes);
+  }
+
+  /** Like {@link #readLatest(KeyView)}, without a copy. */
+  public ValueView viewLatest(KeyView key) {
+    return readEntry(key);
+  }
+
+  /** Like {@link #viewLatest}, but returns null if {@code key} is not cached. */
+  public @Nullable ValueView findLatest(KeyView key) {
+    TableEntry entry = findEntry(key);
+    if (entry != null) {
+      cache.recordRead();
+    }
+    return entry;
   }
 
   /** Returns the newest value's expiry time, without copying the value. */
-  public long readLatestExpiry(Key key) {
-    return cache.getVersion(loadNewest(key)).getExpiry();
+  public long readLatestExpiry(KeyView key) {
+    return loadEntry(key).getExpiry();
   }
 
   /** Returns whether {@code key} may have an applied write after {@code timestamp}. */
-  public boolean mayHaveChangedAfter(Key key, long timestamp) {
-    return cache.getVersion(loadNewest(key)).getMaxTimestamp() > timestamp
-        || !hasHistory(timestamp);
+  public boolean mayHaveChangedAfter(KeyView key, long timestamp) {
+    return loadEntry(key).getMaxTimestamp() > timestamp || !hasHistory(timestamp);
   }
 
-  public boolean isCached(Key key) {
-    return cache.findNewest(key) >= firstValidPosition;
+  public boolean isCached(KeyView key) {
+    return findEntry(key) != null;
+  }
+
+  /** Caches {@code key} if the store is known to lack it, and returns whether it is cached. */
+  public boolean tryCache(KeyView key) {
+    if (isCached(key)) {
+      return true;
+    }
+    if (store.mayContain(StoreKeys.encodeDataKey(key)) || cache.isFull()) {
+      return false;
+    }
+    cache.loadValue(key, newValue.setStored(null));
+    return true;
   }
 
   /** Caches those of {@code keys} that need no disk and fit in the cache. Returns the others. */
@@ -137,19 +167,17 @@ public final class ShardData {
     int lookupCount = 0;
     for (int i = 0; i < keys.size(); i++) {
       Key key = keys.get(i);
-      long position = cache.findNewest(key);
-      if (position >= firstValidPosition) {
+      if (tryCache(key)) {
         continue;
       }
-      byte[] storeKey = StoreKeys.encodeDataKey(key);
-      Store.Lookup lookup = Store.Lookup.ABSENT;
-      if (store.mayContain(storeKey)) {
-        lookup = lookupCount++ < MAX_STORE_LOOKUPS ? store.findInMemory(storeKey) : null;
-      }
+      Store.Lookup lookup =
+          lookupCount++ < MAX_STORE_LOOKUPS
+              ? store.findInMemory(StoreKeys.encodeDataKey(key))
+              : null;
       if (lookup == null || cache.isFull()) {
         uncachedKeys.add(key);
       } else {
-        cache.appendVersion(key, lookup.value(), position, 0);
+        cache.loadValue(key, newValue.setStored(lookup.value()));
       }
     }
     return uncachedKeys;
@@ -168,28 +196,27 @@ public final class ShardData {
     return isClosed;
   }
 
-  /** Caches what the store has for {@code key}, unless a version is cached. */
+  /** Caches what the store has for {@code key}, unless it is cached. */
   void cacheValue(Key key, byte @Nullable [] stored) {
-    long position = cache.findNewest(key);
-    if (position < firstValidPosition) {
-      cache.appendVersion(key, stored, position, 0);
+    if (!isCached(key)) {
+      cache.loadValue(key, newValue.setStored(stored));
     }
   }
 
   public ExpirySweeper.Deleter createDeleter() {
     // The mark precedes every write that the store may lack.
-    VersionCache.Mark mark =
+    ValueTable.Mark mark =
         cache.createMark(Math.min(getFirstUnwrittenPosition(), cache.getEndPosition()));
     return (key, expiry, timestamp) -> deleteExpired(key, expiry, timestamp, mark);
   }
 
-  private boolean deleteExpired(Key key, long expiry, long timestamp, VersionCache.Mark mark) {
+  private boolean deleteExpired(Key key, long expiry, long timestamp, ValueTable.Mark mark) {
     if (isClosed || !cache.hasAllWritesSince(mark)) {
       return false;
     }
-    long position = cache.findNewest(key);
-    if (position < firstValidPosition || cache.getVersion(position).getExpiry() == expiry) {
-      appendCommit(key, null, position, timestamp);
+    TableEntry entry = findEntry(key);
+    if (entry == null || entry.getExpiry() == expiry) {
+      replaceValue(key, newValue.setStored(null), timestamp, false);
     }
     return true;
   }
@@ -204,43 +231,15 @@ public final class ShardData {
   /** Like {@link #readAt(Key, long)}, but may omit the user's bytes after {@code prefixBytes}. */
   public byte @Nullable [] readAt(Key key, long timestamp, int prefixBytes)
       throws SnapshotTooOldException {
-    Version version = cache.getVersion(loadNewest(key));
+    TableEntry entry = readEntry(key);
     requireHistory(timestamp);
-    boolean hasVisibleAdds = false;
-    long visibleDelta = 0;
-    EpochSums epochDeltas = EpochSums.EMPTY;
-    int stripeCount = 0;
-    while (version.getMaxTimestamp() > timestamp) {
-      if (!cache.isRetained(version.getPrevious())) {
-        throw new SnapshotTooOldException(timestamp);
-      }
-      Version previous = cache.getVersion(version.getPrevious());
-      if (version.isAdd() && version.getCommitTimestamp() <= timestamp) {
-        hasVisibleAdds = true;
-        visibleDelta += version.getDelta();
-        byte[] after = version.copyValue();
-        byte[] before = previous.copyValue();
-        int listedCount = StoredCounters.getStripeCount(after);
-        if (listedCount > StoredCounters.getStripeCount(before)) {
-          stripeCount = Math.max(stripeCount, listedCount);
-        }
-        epochDeltas =
-            epochDeltas.add(
-                StoredCounters.getEpochSums(after).subtract(StoredCounters.getEpochSums(before)));
-      }
-      version = previous;
-      visitedVersionCount++;
-    }
-
-    return hasVisibleAdds
-        ? StoredCounters.addStripes(
-            StoredCounters.addDelta(version.copyValue(), visibleDelta), stripeCount, epochDeltas)
-        : expiryHistory.filterExpired(key, version.copyValue(prefixBytes), timestamp);
+    return expiryHistory.filterExpired(
+        key, undoLog.readAt(entry, timestamp, prefixBytes), timestamp);
   }
 
-  /** Returns how many versions all reads at a timestamp have skipped for being later. */
+  /** Returns how many writes all reads at a timestamp on this loop have skipped for being later. */
   public long getVisitedVersionCount() {
-    return visitedVersionCount;
+    return undoLog.getVisitedRecordCount();
   }
 
   /**
@@ -248,17 +247,11 @@ public final class ShardData {
    */
   public boolean exceedsVersionCount(List<Key> keys, long timestamp, long maxCount) {
     long count = 0;
-    for (Key key : keys) {
-      long position = cache.findNewest(key);
-      while (cache.isRetained(position)
-          && cache.getVersion(position).getMaxTimestamp() > timestamp) {
-        if (++count > maxCount) {
-          return true;
-        }
-        position = cache.getVersion(position).getPrevious();
-      }
+    for (int i = 0; i < keys.size() && count <= maxCount; i++) {
+      TableEntry entry = findEntry(keys.get(i));
+      count += entry == null ? 0 : undoLog.countRecords(entry, timestamp, maxCount + 1 - count);
     }
-    return false;
+    return count > maxCount;
   }
 
   /**
@@ -267,26 +260,44 @@ public final class ShardData {
    * @param keepsHistory whether earlier snapshots stay readable, if {@code key} is cached
    */
   public void putValue(
-      Key key, byte @Nullable [] stored, long commitTimestamp, boolean keepsHistory) {
-    stripeIndex.recordValue(key, stored, commitTimestamp);
-    long superseded = cache.findNewest(key);
-    if (keepsHistory && superseded >= firstValidPosition) {
-      superseded = retainNewest(key, superseded);
-    }
-    appendCommit(key, stored, superseded, commitTimestamp);
+      KeyView key, byte @Nullable [] stored, long commitTimestamp, boolean keepsHistory) {
+    stripeIndex.recordValue(key, StoredCounters.getStripeCount(stored), commitTimestamp);
+    replaceValue(key, newValue.setStored(stored), commitTimestamp, keepsHistory);
   }
 
-  public void addDelta(Key key, long delta, long commitTimestamp) {
-    long previous = retainNewest(key, loadNewest(key));
-    byte[] sum = StoredCounters.addDelta(cache.getVersion(previous).copyValue(), delta);
-    appendCommit(key, sum, previous, commitTimestamp).markAsAdd(delta);
+  /** Like {@link #putValue}, for the put at {@code cursor}. */
+  public void applyPut(
+      WriteCursor cursor, long expiry, long commitTimestamp, boolean keepsHistory) {
+    int stripeCount =
+        cursor.getValueKind().isStriped()
+            ? StripedCounter.decodeValue(cursor.copyValue()).stripeCount()
+            : 0;
+    stripeIndex.recordValue(cursor, stripeCount, commitTimestamp);
+    newValue.set(
+        cursor.getKeyBuffer(),
+        cursor.getValueOffset(),
+        cursor.getValueLength(),
+        expiry,
+        cursor.getValueKind());
+    replaceValue(cursor, newValue, commitTimestamp, keepsHistory);
+  }
+
+  public void addDelta(KeyView key, long delta, long commitTimestamp) {
+    TableEntry entry = loadEntry(key);
+    if (ValueFields.canAddInPlace(entry.getBytes(), entry.getValueField())) {
+      recordWrite(key, entry, commitTimestamp);
+      cache.addInPlace(delta, commitTimestamp, dirty);
+    } else {
+      byte[] sum = StoredCounters.addDelta(entry.copyStored(), delta);
+      replaceAsAdd(key, entry, sum, delta, commitTimestamp);
+    }
   }
 
   /** Applies {@code addition}, which was prepared in {@code lossEpoch}, as an add. */
   public void addStripes(Write.AddEpochSums addition, int lossEpoch, long commitTimestamp) {
     Key key = addition.key();
-    long previous = retainNewest(key, loadNewest(key));
-    byte[] before = cache.getVersion(previous).copyValue();
+    TableEntry entry = loadEntry(key);
+    byte[] before = entry.copyStored();
     Write.AddEpochSums change =
         key.isStripe()
             ? StripeValue.decodeValue(StoredValues.decodeValue(before))
@@ -297,16 +308,16 @@ public final class ShardData {
             StoredCounters.addDelta(before, change.delta()),
             change.stripeCount(),
             EpochSums.from(change));
-    stripeIndex.recordValue(key, stored, commitTimestamp);
-    appendCommit(key, stored, previous, commitTimestamp).markAsAdd(change.delta());
+    stripeIndex.recordValue(key, StoredCounters.getStripeCount(stored), commitTimestamp);
+    replaceAsAdd(key, entry, stored, change.delta(), commitTimestamp);
   }
 
   public long getDirtyBytes() {
-    return dirtyBytes;
+    return dirty.getSizeBytes();
   }
 
   /**
-   * Returns whether versions that the store lacks are about to keep the cache above its capacity.
+   * Returns whether changes that the store lacks are about to keep the cache above its capacity.
    */
   public boolean isBlockingEviction() {
     return computeAge(getFirstUnwrittenPosition()) > NEAR_EVICTION_AGE;
@@ -322,7 +333,7 @@ public final class ShardData {
    * which bulk writes would reach before the periodic checkpoint.
    */
   public boolean needsEarlyCheckpoint() {
-    return exceedsShare(firstDirtyPosition, MAX_BULK_SHARE / 2);
+    return exceedsShare(dirty.getFirstPosition(), MAX_BULK_SHARE / 2);
   }
 
   /**
@@ -331,13 +342,15 @@ public final class ShardData {
    * checkpoint.
    */
   public boolean needsCheckpoint() {
+    long dirtyBytes = dirty.getSizeBytes();
     return dirtyBytes > MAX_DIRTY_BYTES / 4
-        || computeAge(firstDirtyPosition) > MAX_BULK_SHARE
+        || (dirtyBytes > 0
+            && cache.computeAgeBesideResidents(dirty.getFirstPosition()) > MAX_BULK_SHARE)
         || (dirtyBytes > 0 && cache.isFull());
   }
 
   private boolean exceedsShare(long firstPosition, double share) {
-    return dirtyBytes > share * MAX_DIRTY_BYTES || computeAge(firstPosition) > share;
+    return dirty.getSizeBytes() > share * MAX_DIRTY_BYTES || computeAge(firstPosition) > share;
   }
 
   /** Returns 0 if {@code position} is {@link #NO_LIMIT}. */
@@ -346,14 +359,11 @@ public final class ShardData {
   }
 
   /**
-   * Returns the changes since the last checkpoint, in slot order, which the store inserts faster.
+   * Returns the changes since the last checkpoint. Its cost on the loop does not grow with them.
    */
   public StoreBatch takeCheckpoint() {
-    StoreBatch changes = new ChangedVersions(dirtyPositions, cache.shareSegments());
-    dirtyPositions = new LongArrayList(dirtyPositions.size());
     firstCheckpointPosition = getFirstUnwrittenPosition();
-    firstDirtyPosition = NO_LIMIT;
-    dirtyBytes = 0;
+    StoreBatch changes = cache.takeBatch(dirty);
     StoreBatch earlierValues = retainedSnapshots.takeCheckpoint();
     return writer -> {
       earlierValues.writeTo(writer);
@@ -384,7 +394,7 @@ public final class ShardData {
 
   /** Returns whether finding the keys that changed after {@code timestamp} is expensive. */
   public boolean hasManyVersionsAfter(long timestamp) {
-    return cache.hasManyVersionsAfter(timestamp);
+    return undoLog.countExaminedRecords(timestamp) > MAX_CHEAP_RECORD_COUNT;
   }
 
   /** Returns about the heap that {@link #readEarlierValues} needs, without copying anything. */
@@ -392,22 +402,11 @@ public final class ShardData {
       throws SnapshotTooOldException {
     requireHistory(timestamp);
     long[] sizeBytes = {0};
-    visitedVersionCount +=
-        cache.forEachVersionAfter(
-            timestamp,
-            version -> {
-              if (version.getSlot() < firstSlot || version.getSlot() >= endSlot) {
-                return;
-              }
-              Version previous =
-                  cache.isRetained(version.getPrevious())
-                      ? cache.getVersion(version.getPrevious())
-                      : null;
-              if (previous == null || previous.getMaxTimestamp() <= timestamp) {
-                sizeBytes[0] +=
-                    EARLIER_VALUE_OVERHEAD_BYTES + (previous == null ? 0 : previous.getSizeBytes());
-              }
-            });
+    undoLog.forEachChangeAfter(
+        timestamp,
+        firstSlot,
+        endSlot,
+        (keyHash, slot, changeBytes) -> sizeBytes[0] += EARLIER_VALUE_OVERHEAD_BYTES + changeBytes);
     return sizeBytes[0];
   }
 
@@ -444,14 +443,20 @@ public final class ShardData {
 
   private Set<Key> listChangedKeys(long timestamp, int firstSlot, int endSlot) {
     Set<Key> changedKeys = new LinkedHashSet<>();
-    visitedVersionCount +=
-        cache.forEachVersionAfter(
-            timestamp,
-            version -> {
-              if (version.getSlot() >= firstSlot && version.getSlot() < endSlot) {
-                changedKeys.add(version.copyKey());
-              }
-            });
+    undoLog.forEachChangeAfter(
+        timestamp,
+        firstSlot,
+        endSlot,
+        (keyHash, slot, changeBytes) ->
+            cache.forEachEntryWithHash(
+                keyHash,
+                entry -> {
+                  if (isValid(entry)
+                      && entry.getSlot() == slot
+                      && entry.getMaxTimestamp() > timestamp) {
+                    changedKeys.add(entry.copyKey());
+                  }
+                }));
     return changedKeys;
   }
 
@@ -467,7 +472,7 @@ public final class ShardData {
   }
 
   private long getFirstUnwrittenPosition() {
-    return Math.min(firstDirtyPosition, firstCheckpointPosition);
+    return Math.min(dirty.getFirstPosition(), firstCheckpointPosition);
   }
 
   /** Refuses the unretained snapshots that precede a commit which has been applied. */
@@ -476,7 +481,7 @@ public final class ShardData {
   }
 
   private boolean hasHistory(long timestamp) {
-    return timestamp >= openTimestamp && timestamp >= cache.getMaxEvictedTimestamp();
+    return timestamp >= openTimestamp && timestamp >= undoLog.getHorizon();
   }
 
   private void requireHistory(long timestamp) throws SnapshotTooOldException {
@@ -485,63 +490,61 @@ public final class ShardData {
     }
   }
 
-  private long loadNewest(Key key) {
-    long position = cache.findNewest(key);
-    if (position >= firstValidPosition) {
-      return position;
+  private boolean isValid(TableEntry entry) {
+    return entry.getJournalPosition() >= firstValidPosition;
+  }
+
+  private @Nullable TableEntry findEntry(KeyView key) {
+    TableEntry entry = cache.findEntry(key);
+    return entry != null && isValid(entry) ? entry : null;
+  }
+
+  private TableEntry loadEntry(KeyView key) {
+    TableEntry entry = findEntry(key);
+    if (entry != null) {
+      return entry;
     }
     byte[] storeKey = StoreKeys.encodeDataKey(key);
     Store.Lookup lookup =
         store.mayContain(storeKey) ? store.findInMemory(storeKey) : Store.Lookup.ABSENT;
     byte[] stored = lookup != null ? lookup.value() : loader.readBlocking(store, storeKey);
-    return cache.appendVersion(key, stored, position, 0).position();
+    return cache.loadValue(key, newValue.setStored(stored));
   }
 
-  /**
-   * Copies the newest version, at {@code position}, forward if it would be evicted long before its
-   * successor.
-   */
-  private long retainNewest(Key key, long position) {
-    if (cache.computeAge(position) <= NEAR_EVICTION_AGE || position >= firstDirtyPosition) {
-      return position;
-    }
-    long maxTimestamp = cache.getVersion(position).getMaxTimestamp();
-    Version copy = cache.appendVersion(key, cache.getVersion(position).copyValue(), position, 0);
-    copy.setHistory(position, 0, maxTimestamp);
-    return copy.position();
+  private TableEntry readEntry(KeyView key) {
+    TableEntry entry = loadEntry(key);
+    cache.recordRead();
+    return entry;
   }
 
-  private Version appendCommit(
-      Key key, byte @Nullable [] stored, long superseded, long commitTimestamp) {
+  private void replaceValue(
+      KeyView key, NewValue value, long commitTimestamp, boolean keepsHistory) {
+    TableEntry entry = findEntry(key);
+    recordWrite(key, entry, commitTimestamp);
+    int undoReference =
+        entry == null
+            ? undoLog.appendUnknown(key, commitTimestamp)
+            : cache.appendPutUndo(commitTimestamp, keepsHistory);
+    cache.putValue(key, entry != null, value, commitTimestamp, undoReference, dirty);
+  }
+
+  /** Replaces the table's current {@code entry} with the result of an add. */
+  private void replaceAsAdd(
+      KeyView key, TableEntry entry, byte[] sum, long delta, long commitTimestamp) {
+    recordWrite(key, entry, commitTimestamp);
+    int undoReference = undoLog.appendImage(entry, true, delta, commitTimestamp);
+    cache.putValue(key, true, newValue.setStored(sum), commitTimestamp, undoReference, dirty);
+  }
+
+  /** Precedes a write of {@code key}, whose {@code entry} is null if it is not cached. */
+  private void recordWrite(KeyView key, @Nullable TableEntry entry, long commitTimestamp) {
     maxCommitTimestamp = Math.max(maxCommitTimestamp, commitTimestamp);
-    boolean hasPrevious = superseded >= firstValidPosition;
-    long previousTimestamp = hasPrevious ? cache.getVersion(superseded).getMaxTimestamp() : 0;
-    int dirtyIndex =
-        superseded >= firstDirtyPosition
-            ? cache.getVersion(superseded).getDirtyIndex()
-            : Integer.MAX_VALUE;
     if (!retainedSnapshots.isEmpty()) {
       boolean copiesValue =
-          hasPrevious
-              && (dirtyIndex < dirtyPositions.size()
-                  || cache.getVersion(superseded).getSizeBytes() <= MAX_COPIED_VERSION_BYTES);
-      retainedSnapshots.recordWrite(key, copiesValue ? cache.getVersion(superseded) : null);
-      dirtyBytes += hasPrevious ? cache.getVersion(superseded).getSizeBytes() : 0;
+          entry != null
+              && (dirty.contains(entry) || entry.getSizeBytes() <= MAX_COPIED_ENTRY_BYTES);
+      retainedSnapshots.recordWrite(key.toKey(), copiesValue ? entry : null);
+      dirty.addBytes(entry == null ? 0 : entry.getSizeBytes());
     }
-    Version version = cache.appendVersion(key, stored, superseded, commitTimestamp);
-    version.setHistory(
-        hasPrevious ? superseded : Version.NO_POSITION,
-        commitTimestamp,
-        Math.max(previousTimestamp, commitTimestamp));
-    if (dirtyIndex < dirtyPositions.size()) {
-      version.setDirtyIndex(dirtyIndex);
-      dirtyPositions.set(dirtyIndex, version.position());
-    } else {
-      version.setDirtyIndex(dirtyPositions.size());
-      dirtyPositions.add(version.position());
-    }
-    firstDirtyPosition = Math.min(firstDirtyPosition, version.position());
-    dirtyBytes += version.getSizeBytes();
-    return version;
   }
 }

@@ -3,7 +3,7 @@ package io.probekv.core.shard.state;
 import io.probekv.core.shard.data.KeyPrefetcher;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteCursor;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,6 +12,7 @@ public final class CommandPrefetcher {
   private final ShardData data;
   private final LoggedTransactions transactions;
   private final KeyPrefetcher prefetcher;
+  private final WriteCursor cursor = new WriteCursor();
 
   public CommandPrefetcher(ShardState state, KeyPrefetcher prefetcher) {
     this.data = state.getData();
@@ -35,17 +36,18 @@ public final class CommandPrefetcher {
         prepares.add(prepare);
       }
     }
-    ArrayList<Key> counters = new ArrayList<>();
     for (int i = 0; i < prepares.size(); i++) {
-      List<Write> writes = prepares.get(i).writes();
-      prefetcher.addWrites(writes);
-      for (int j = 0; j < writes.size(); j++) {
-        if (writes.get(j).asAdd() != null) {
-          counters.add(writes.get(j).key());
+      prefetcher.addWrites(prepares.get(i).writes());
+    }
+    prefetcher.prefetchKeys();
+    List<Key> counters = new ArrayList<>(0);
+    for (int i = 0; i < prepares.size(); i++) {
+      for (cursor.reset(prepares.get(i).writes()); cursor.next(); ) {
+        if (cursor.locksAsAdd() && !data.isCached(cursor)) {
+          counters.add(cursor.toKey());
         }
       }
     }
-    prefetcher.prefetchKeys();
     return data.findUncachedKeys(counters);
   }
 

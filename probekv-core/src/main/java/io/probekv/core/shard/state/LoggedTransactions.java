@@ -5,7 +5,7 @@ import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.TxnId;
-import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -133,9 +133,9 @@ public final class LoggedTransactions {
   }
 
   /** Returns the writes of {@code txnId}, or an empty list if it is not prepared. */
-  public List<Write> getPreparedWrites(TxnId txnId) {
+  public WriteList getPreparedWrites(TxnId txnId) {
     PreparedTransaction transaction = prepared.get(txnId);
-    return transaction == null ? List.of() : transaction.prepare.writes();
+    return transaction == null ? WriteList.EMPTY : transaction.prepare.writes();
   }
 
   /** Returns the outcomes that were applied ahead of the log. */

@@ -1,0 +1,179 @@
+package io.probekv.core.shard.data;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Keeps the three rings of a {@link ValueTable} within one limit, in steps of a few microseconds.
+ *
+ * <p>Resident entries may take three quarters of it, and the journal and the undo log share the
+ * rest equally. The journal cannot be evicted past a change that the store lacks. It then takes
+ * space from the undo log, and after that from the resident entries.
+ */
+final class Evictor {
+  private static final int MAX_STEP_BYTES = 32 << 10;
+  private static final int MIN_UNDO_DIVISOR = 8;
+
+  /** Bounds how much is copied before anything is freed, if all the oldest entries have credit. */
+  private static final int MAX_COPY_BUDGET_BYTES = 256 << 10;
+
+  private final EntryRings rings;
+  private final EntryIndex index;
+  private final UndoLog undoLog;
+  private final long limitBytes;
+  private final int stepBytes;
+  private final List<LongSupplier> evictionLimits = new ArrayList<>();
+  private final TableEntry entry = new TableEntry();
+  private final TableEntry copy = new TableEntry();
+
+  /** A lower bound of {@link #computeEvictionLimit}, which never decreases. */
+  private long knownEvictionLimit;
+
+  private long lastDroppedWritePosition;
+  private long copyBudgetBytes;
+
+  /** Keeps the compiler from dropping the prefetching loads. */
+  @SuppressWarnings("UnusedVariable")
+  private long touchedSum;
+
+  Evictor(EntryRings rings, EntryIndex index, UndoLog undoLog, long limitBytes) {
+    this.rings = rings;
+    this.index = index;
+    this.undoLog = undoLog;
+    this.limitBytes = limitBytes;
+    stepBytes = (int) Math.min(MAX_STEP_BYTES, limitBytes / 32);
+    copyBudgetBytes = getMaxCopyBudgetBytes();
+  }
+
+  void addEvictionLimit(LongSupplier limit) {
+    evictionLimits.add(limit);
+  }
+
+  void removeEvictionLimit(LongSupplier limit) {
+    evictionLimits.remove(limit);
+  }
+
+  /** Returns the highest journal position of a written entry that has left the table. */
+  long getLastDroppedWritePosition() {
+    return lastDroppedWritePosition;
+  }
+
+  /** Returns the size up to which the journal can grow without exceeding the limit. */
+  long getMaxJournalBytes() {
+    return limitBytes - limitBytes / MIN_UNDO_DIVISOR;
+  }
+
+  boolean isOverfull() {
+    long minPosition = rings.journal.getTail() - getMaxJournalBytes();
+    return knownEvictionLimit < minPosition && computeEvictionLimit() < minPosition;
+  }
+
+  /** Returns whether the entry at {@code address} will soon be evicted, at the current rates. */
+  boolean isNearEviction(int address) {
+    SegmentRing ring = rings.getRing(EntryRings.isResident(address));
+    return rings.getPosition(address) - ring.getHead() + limitBytes - getUsedBytes()
+        < ring.getUsedBytes() / 4;
+  }
+
+  /**
+   * Evicts if the rings exceed the limit. That invalidates every {@link TableEntry} and address.
+   */
+  void makeRoom() {
+    if (getUsedBytes() > limitBytes) {
+      long evictionLimit = computeEvictionLimit();
+      boolean hasEvicted = true;
+      while (hasEvicted && getUsedBytes() > limitBytes - stepBytes) {
+        hasEvicted = evictStep(evictionLimit);
+      }
+    }
+  }
+
+  private boolean evictStep(long evictionLimit) {
+    boolean isBlocked = rings.journal.getHead() >= evictionLimit;
+    long residentBytes = rings.resident.getUsedBytes();
+    long maxUndoBytes =
+        Math.max(limitBytes / MIN_UNDO_DIVISOR, isBlocked ? 0 : rings.journal.getUsedBytes());
+    if (undoLog.hasObsoleteSegment()) {
+      undoLog.evictSegment();
+    } else if (residentBytes > limitBytes / 4 * 3
+        || rings.residentGarbageBytes > residentBytes / 2) {
+      evictEntries(true, Long.MAX_VALUE);
+    } else if (undoLog.getUsedBytes() > maxUndoBytes) {
+      undoLog.evictSegment();
+    } else if (!isBlocked) {
+      evictEntries(false, evictionLimit);
+    } else if (residentBytes > 0) {
+      evictEntries(true, Long.MAX_VALUE);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /** Evicts at least one entry, and about one step's, before {@code evictionLimit}. */
+  private void evictEntries(boolean isResident, long evictionLimit) {
+    SegmentRing ring = rings.getRing(isResident);
+    long end = Math.min(Math.min(evictionLimit, ring.getTail()), ring.getHead() + stepBytes + 1);
+    // The misses of this pass overlap.
+    for (long position = ring.getHead(); position < end; ) {
+      if (entry.moveTo(ring, position).getCredit() != TableEntry.UNINDEXED) {
+        touchedSum += index.touchHome(entry.getKeyHash());
+      }
+      position = ring.getNextRecord(position, entry.getSizeBytes());
+    }
+    long position = ring.getHead();
+    while (position < end) {
+      int sizeBytes = entry.moveTo(ring, position).getSizeBytes();
+      copyBudgetBytes = Math.min(getMaxCopyBudgetBytes(), copyBudgetBytes + sizeBytes / 4 * 3);
+      if (entry.getCredit() != TableEntry.UNINDEXED) {
+        evictEntry(EntryRings.toAddress(isResident, position), sizeBytes);
+      } else if (isResident) {
+        rings.residentGarbageBytes -= sizeBytes;
+      }
+      position = ring.getNextRecord(position, sizeBytes);
+    }
+    ring.advanceHead(position);
+  }
+
+  private void evictEntry(int address, int sizeBytes) {
+    int cell = index.getCell(entry.getKeyHash(), address);
+    long journalPosition = entry.getJournalPosition();
+    if (entry.getCredit() > 0 && copyBudgetBytes > 0) {
+      copyBudgetBytes -= sizeBytes;
+      long position = rings.resident.appendRecord(sizeBytes);
+      entry.copyTo(rings.resident, position, sizeBytes);
+      copy.moveTo(rings.resident, position).setCredit(entry.getCredit() - 1);
+      index.setAddress(cell, EntryRings.toAddress(true, position));
+    } else if (EntryRings.isResident(address)
+        && entry.isWritten()
+        && journalPosition >= rings.journal.getHead()) {
+      // The store may still lack the value, so its copy in the journal takes over.
+      copy.moveTo(rings.journal, journalPosition).setCredit(entry.getCredit());
+      index.setAddress(cell, EntryRings.toAddress(false, journalPosition));
+    } else {
+      index.removeCell(cell);
+      undoLog.raiseHorizon(entry.getMaxTimestamp());
+      if (entry.isWritten()) {
+        lastDroppedWritePosition = Math.max(lastDroppedWritePosition, journalPosition);
+      }
+    }
+  }
+
+  private long computeEvictionLimit() {
+    long limit = rings.journal.getTail();
+    for (int i = 0; i < evictionLimits.size(); i++) {
+      limit = Math.min(limit, evictionLimits.get(i).getAsLong());
+    }
+    knownEvictionLimit = limit;
+    return limit;
+  }
+
+  private long getMaxCopyBudgetBytes() {
+    return Math.min(MAX_COPY_BUDGET_BYTES, limitBytes / 4);
+  }
+
+  private long getUsedBytes() {
+    return rings.getUsedBytes() + undoLog.getUsedBytes();
+  }
+}
