@@ -22,6 +22,7 @@ import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.loop.ServerLoop;
 import io.probekv.server.loop.Sockets;
 import io.probekv.server.net.BlockedPeers;
+import io.probekv.server.net.ClientLoopSelector;
 import io.probekv.server.net.ConnectionBudget;
 import io.probekv.server.net.HandshakeHandler;
 import io.probekv.server.net.Listener;
@@ -42,6 +43,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,11 +73,16 @@ public final class Server {
   private final List<LoopContext> loops;
   private final List<RespPipeline> respPipelines;
   private final Node[] nodes;
-  private final EventLoopGroup acceptorGroup = Sockets.createAuxiliaryGroup("acceptor");
-  private final EventLoopGroup httpGroup = Sockets.createAuxiliaryGroup("http");
+
+  /** TLS handshakes of the main port run on these threads. */
+  private final EventLoopGroup acceptorGroup =
+      Sockets.createAuxiliaryGroup(
+          "acceptor", Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2)));
+
+  private final EventLoopGroup httpGroup = Sockets.createAuxiliaryGroup("http", 1);
   private volatile @Nullable ServerStorage storage;
   private volatile @Nullable Inspector inspector;
-  private int respConnectionCount;
+  private final AtomicInteger respConnectionCount = new AtomicInteger();
 
   /** Reads the credentials, locks the data directory and starts the idle loops. */
   public Server(ServerSettings settings) throws IOException {
@@ -113,6 +120,7 @@ public final class Server {
         ServerLoop.startLoops(settings.loopCount(), monitor.getMeters()).stream()
             .map(loop -> new LoopContext(loop, authenticator, this::handleAdminRequest))
             .toList();
+    loops.get(0).getLoop().getPacketPacer().setMaxPacketRate(settings.maxPacketRate());
     respPipelines = loops.stream().map(RespPipeline::new).toList();
   }
 
@@ -124,11 +132,13 @@ public final class Server {
       network.blockedPeers().watchFile(settings.blockedPeersFile(), acceptorGroup);
     }
     ConnectionBudget budget = ConnectionBudget.createForProcess();
+    ClientLoopSelector loopSelector = new ClientLoopSelector(loops.size());
     Listener.bindPort(
         acceptorGroup,
         settings.listenAddress(),
         budget::admitToMainPort,
-        channel -> HandshakeHandler.acceptChannel(channel, loops, settings.isStandalone()));
+        channel ->
+            HandshakeHandler.acceptChannel(channel, loops, loopSelector, settings.isStandalone()));
     Listener.bindPort(
         acceptorGroup, settings.getRespAddress(), budget::admitToRespPort, this::acceptRespChannel);
     Listener.bindPort(
@@ -281,7 +291,8 @@ public final class Server {
   }
 
   private void acceptRespChannel(Channel channel) {
-    LoopContext context = loops.get(Math.floorMod(respConnectionCount++, loops.size()));
+    LoopContext context =
+        loops.get(Math.floorMod(respConnectionCount.getAndIncrement(), loops.size()));
     Listener.moveChannel(
         channel,
         context.getLoop(),

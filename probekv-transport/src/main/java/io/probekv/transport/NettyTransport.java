@@ -18,6 +18,8 @@ import io.probekv.protocol.Limits;
 import io.probekv.protocol.RequestException;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.WireReader;
 import io.probekv.protocol.wire.WireWriter;
@@ -44,13 +46,13 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
   private final InetSocketAddress address;
   private final Handshake handshake;
   private final Listener listener;
+  private final RequestFlusher flusher;
   private @Nullable Channel channel;
   private @Nullable FrameWriter writer;
   private @Nullable ChannelOption<Boolean> quickAcknowledgements;
   private @Nullable SslHandler sslHandler;
   private long lastFlushMicros;
   private boolean closed;
-  private boolean flushScheduled;
   private boolean hasReceivedReply;
 
   NettyTransport(
@@ -59,6 +61,7 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
     this.address = address;
     this.handshake = handshake;
     this.listener = listener;
+    flusher = new RequestFlusher(runtime, this::flushRequests);
   }
 
   @Override
@@ -121,20 +124,17 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
 
   @Override
   public void writeRequest(long requestId, Request request) {
-    FrameWriter frames = Objects.requireNonNull(writer);
-    encodeRequest(frames.beginMessage(), requestId, request);
-    if (!flushScheduled) {
-      flushScheduled = true;
-      runtime.execute(
-          () -> {
-            flushScheduled = false;
-            try {
-              delayAcknowledgements();
-              frames.flush();
-            } catch (Throwable e) {
-              reportError(e);
-            }
-          });
+    encodeRequest(Objects.requireNonNull(writer).beginMessage(), requestId, request);
+    // A transaction holds its locks while it takes the next.
+    flusher.recordRequest(request instanceof TxnRequest.TryLock);
+  }
+
+  private void flushRequests() {
+    try {
+      delayAcknowledgements();
+      Objects.requireNonNull(writer).flush();
+    } catch (Throwable e) {
+      reportError(e);
     }
   }
 
@@ -216,8 +216,14 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
   @Override
   protected void channelRead0(ChannelHandlerContext context, WireReader frame) {
     hasReceivedReply = true;
+    flusher.recordInput();
     while (frame.hasRemaining()) {
-      listener.onReply(frame.readVarLong(), Reply.CODEC.read(frame));
+      long requestId = frame.readVarLong();
+      Reply reply = Reply.CODEC.read(frame);
+      if (reply instanceof TxnReply.Pong pong) {
+        flusher.setGapMs(pong.packetGapMs());
+      }
+      listener.onReply(requestId, reply);
     }
   }
 

@@ -31,16 +31,11 @@ final class FeedDispatcher {
       onReply.accept(new ClusterReply.Feed(new FeedReply.Redirect(0)));
       return;
     }
-    int hostIndex = shard.id() % loop.getLoopCount();
-    Node host = context.getNode(hostIndex);
-    if (hostIndex == loop.getLoopIndex()) {
-      host.getShardHost().handleFeedRequest(shard.id(), request.request(), onReply);
-      return;
-    }
-    Consumer<Reply> onHostReply =
-        reply -> host.getLoop().runOnLoop(loop.getLoopIndex(), () -> onReply.accept(reply));
-    loop.runOnLoop(
-        hostIndex,
-        () -> host.getShardHost().handleFeedRequest(shard.id(), request.request(), onHostReply));
+    context.forwardRequest(
+        loop,
+        shard.id() % loop.getLoopCount(),
+        (host, onHostReply) ->
+            host.getShardHost().handleFeedRequest(shard.id(), request.request(), onHostReply),
+        onReply);
   }
 }

@@ -110,7 +110,11 @@ public final class Node {
   }
 
   private void tryLock(TxnRequest.TryLock request, Consumer<Reply> onReply) {
-    if (clock.isSet()) {
+    int hostIndex = Math.floorMod(request.shardId(), loop.getLoopCount());
+    if (hostIndex != loop.getLoopIndex()) {
+      context.forwardRequest(
+          loop, hostIndex, (host, onHostReply) -> host.tryLock(request, onHostReply), onReply);
+    } else if (clock.isSet()) {
       shardHost.tryLock(request, onReply);
     } else {
       // A deferred delivery may be dropped, and clients do not resend this request.

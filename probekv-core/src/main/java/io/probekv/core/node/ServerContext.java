@@ -3,12 +3,15 @@ package io.probekv.core.node;
 import io.probekv.core.clock.ClockStore;
 import io.probekv.core.placement.ActiveVersion;
 import io.probekv.core.replication.host.LocalReplicas;
+import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -65,5 +68,24 @@ public final class ServerContext {
   synchronized Node getNode(int loopIndex) {
     return Objects.requireNonNull(
         nodesByLoop.get(loopIndex), "a node started before all were constructed");
+  }
+
+  /**
+   * Runs {@code handler} on the node of loop {@code hostIndex}, and passes its reply to {@code
+   * onReply} on the calling {@code loop}.
+   */
+  void forwardRequest(
+      Loop loop,
+      int hostIndex,
+      BiConsumer<Node, Consumer<Reply>> handler,
+      Consumer<Reply> onReply) {
+    Node host = getNode(hostIndex);
+    if (hostIndex == loop.getLoopIndex()) {
+      handler.accept(host, onReply);
+    } else {
+      Consumer<Reply> returnReply =
+          reply -> host.getLoop().runOnLoop(loop.getLoopIndex(), () -> onReply.accept(reply));
+      loop.runOnLoop(hostIndex, () -> handler.accept(host, returnReply));
+    }
   }
 }

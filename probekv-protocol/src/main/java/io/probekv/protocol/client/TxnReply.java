@@ -85,10 +85,12 @@ public sealed interface TxnReply extends Reply {
 
   /**
    * The server's number of event loops. A shard is on the loop of its id modulo {@code loopCount}.
+   * A server reports one loop on a connection that should carry the requests for all of its shards.
    *
    * @param timestamp the cluster's time, {@link #UNSET_TIMESTAMP}, or 0 if it was not requested
    * @param wallClock null if it was not requested, or the cluster's time is not known
    * @param epochId that of the server's cluster epoch
+   * @param packetGapMs the time that the server keeps between its packets, as the client should
    */
   @Tag(4)
   record Pong(
@@ -96,10 +98,15 @@ public sealed interface TxnReply extends Reply {
       @Since(value = ClusterVersions.SECOND, ignorable = true) long timestamp,
       @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           @Nullable WallClockSample wallClock,
-      @Since(value = ClusterVersions.THIRD, ignorable = true) long epochId)
+      @Since(value = ClusterVersions.THIRD, ignorable = true) long epochId,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) int packetGapMs)
       implements TxnReply {
     /** The timestamp of a server that has not learned the cluster's time yet. */
     public static final long UNSET_TIMESTAMP = 1;
+
+    public Pong(int loopCount, long timestamp, @Nullable WallClockSample wallClock, long epochId) {
+      this(loopCount, timestamp, wallClock, epochId, 0);
+    }
 
     public Pong(int loopCount) {
       this(loopCount, 0);

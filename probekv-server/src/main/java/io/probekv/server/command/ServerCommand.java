@@ -9,6 +9,7 @@ import io.probekv.core.txn.context.TxnSettings;
 import io.probekv.server.Server;
 import io.probekv.server.ServerSettings;
 import io.probekv.server.loop.FatalErrors;
+import io.probekv.server.loop.PacketPacer;
 import io.probekv.server.net.Listener;
 import io.probekv.server.storage.StorageSettings;
 import io.probekv.transport.Addresses;
@@ -108,6 +109,12 @@ public final class ServerCommand implements Callable<Integer> {
   int loopCount = Math.max(1, Math.min(16, Runtime.getRuntime().availableProcessors() * 3 / 4));
 
   @Option(
+      names = "--max-packet-rate",
+      paramLabel = "N",
+      description = "Packets a second above which messages wait up to 5 ms to share packets.")
+  int maxPacketRate = PacketPacer.DEFAULT_PACKET_RATE;
+
+  @Option(
       names = "--cache-mb",
       paramLabel = "MIB",
       description = "Key cache inside the Java heap; by default a quarter to half of it.")
@@ -204,6 +211,7 @@ public final class ServerCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--zone '" + zone + "' must be 1 to 64 letters, digits, '_', '.' or '-'");
     }
+    requireRange("--max-packet-rate", maxPacketRate, 100, 10_000_000);
     requireRange("--loops", loopCount, 1, 64);
     requireRange("--storage-memory-mb", storageMemoryMb, 64, 1 << 20);
     requireRange("--zone-rtt-ms", zoneRttMs, 0, 1000);
@@ -227,6 +235,7 @@ public final class ServerCommand implements Callable<Integer> {
         isStandalone,
         tlsDirectory,
         loopCount,
+        maxPacketRate,
         (long) storageMemoryMb << 20,
         resolveSyncCounterDirectory(),
         createNodeSettings(),

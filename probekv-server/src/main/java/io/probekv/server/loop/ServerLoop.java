@@ -34,9 +34,10 @@ import java.util.random.RandomGenerator;
 /**
  * The production {@link Loop}: one thread that drives a Netty event loop in turns.
  *
- * <p>A turn reads all ready sockets, runs due timers and tasks, forwards the messages for other
- * loops, delivers its own, runs the turn-end tasks, and then flushes once per socket and once per
- * other loop. Only {@link #execute} may be called from other threads.
+ * <p>A turn reads all ready sockets, within the {@link InputBudget}, runs due timers and tasks,
+ * forwards the messages for other loops, delivers its own, runs the turn-end tasks, and then
+ * flushes once per socket and once per other loop. Only {@link #execute} may be called from other
+ * threads.
  */
 public final class ServerLoop implements Loop, Executor {
   /** Receives a message from, or sends a message to, the server {@code serverId}. */
@@ -62,6 +63,8 @@ public final class ServerLoop implements Loop, Executor {
   private final Thread thread;
   private final ManualIoEventLoop eventLoop;
   private final MemoryBudget memory;
+  private final PacketPacer packetPacer;
+  private final InputBudget inputBudget = new InputBudget();
   private final RepairBudget repairBudget = new RepairBudget();
   private final LongTurnMonitor longTurns = new LongTurnMonitor(this, this::sendLongTurnNotices);
   private final RecentTurns recentTurns = new RecentTurns();
@@ -86,7 +89,6 @@ public final class ServerLoop implements Loop, Executor {
   private Runnable noticeSender = () -> {};
   private volatile Consumer<RuntimeException> failureHandler = FatalErrors::haltProcess;
   private int serverId;
-  private int serverCount;
   private long epochId;
   private boolean isTurnOpen;
   private long turnStartNanos;
@@ -99,11 +101,13 @@ public final class ServerLoop implements Loop, Executor {
       int loopCount,
       List<ServerLoop> allLoops,
       MemoryBudget memory,
+      PacketPacer packetPacer,
       MeterRegistry meters) {
     this.loopIndex = loopIndex;
     this.allLoops = allLoops;
     this.meters = meters;
     this.memory = memory;
+    this.packetPacer = packetPacer;
     batches = new MessageBatch[loopCount];
     Arrays.setAll(batches, index -> new MessageBatch());
     thread =
@@ -126,9 +130,13 @@ public final class ServerLoop implements Loop, Executor {
     Gauge.builder("probekv.memory.budget.bytes", () -> MEMORY_BUDGET_BYTES).register(meters);
     Gauge.builder("probekv.memory.used.bytes", () -> Math.max(0, views.get(0).getUsedBytes()))
         .register(meters);
+    PacketPacer pacer = new PacketPacer();
+    FunctionCounter.builder("probekv.packets.sent", pacer, PacketPacer::getPacketCount)
+        .register(meters);
+    Gauge.builder("probekv.packet.gap.seconds", () -> pacer.getGapMicros() / 1e6).register(meters);
     List<ServerLoop> loops = new ArrayList<>();
     for (int index = 0; index < loopCount; index++) {
-      loops.add(new ServerLoop(index, loopCount, loops, views.get(index), meters));
+      loops.add(new ServerLoop(index, loopCount, loops, views.get(index), pacer, meters));
     }
     loops.forEach(loop -> loop.thread.start());
     return List.copyOf(loops);
@@ -232,14 +240,9 @@ public final class ServerLoop implements Loop, Executor {
             recentTurns.getShortestMicros(), networkDelay.getDelayMicros(getMonotonicMicros()));
   }
 
-  /** Returns how long a connection should wait between packets. */
-  public long getPacketGapMicros() {
-    return networkDelay.getPacketGapMicros(serverCount, getMonotonicMicros());
-  }
-
-  /** Sets the size of the cluster, on which the packet gap depends. */
-  public void setServerCount(int serverCount) {
-    this.serverCount = serverCount;
+  /** Returns the pacer that all loops of the server share. */
+  public PacketPacer getPacketPacer() {
+    return packetPacer;
   }
 
   @Override
@@ -400,6 +403,7 @@ public final class ServerLoop implements Loop, Executor {
   }
 
   private void runTurns() {
+    inputBudget.bindToCurrentThread();
     while (!eventLoop.isShuttingDown()) {
       if (batches[loopIndex].isEmpty() && turnEndTasks.isEmpty() && flushTasks.isEmpty()) {
         eventLoop.run(TimeUnit.SECONDS.toNanos(1));
@@ -440,6 +444,7 @@ public final class ServerLoop implements Loop, Executor {
     long endNanos = System.nanoTime();
     isTurnOpen = false;
     longTurns.endTurn();
+    inputBudget.endTurn();
     turnCount++;
     busyNanos += endNanos - turnStartNanos;
     recentTurns.recordTurn((endNanos - turnStartNanos) / 1000);

@@ -32,9 +32,9 @@ public final class Sockets {
     return USE_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   }
 
-  /** Returns a group of one thread for work that must not run on a {@link ServerLoop}. */
-  public static EventLoopGroup createAuxiliaryGroup(String threadName) {
+  /** Returns a group of threads for work that must not run on a {@link ServerLoop}. */
+  public static EventLoopGroup createAuxiliaryGroup(String threadName, int threadCount) {
     return new MultiThreadIoEventLoopGroup(
-        1, new DefaultThreadFactory(threadName, true), createIoHandlerFactory());
+        threadCount, new DefaultThreadFactory(threadName, true), createIoHandlerFactory());
   }
 }

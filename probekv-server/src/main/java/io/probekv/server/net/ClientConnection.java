@@ -6,7 +6,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import io.probekv.core.auth.Grant;
 import io.probekv.core.auth.Role;
-import io.probekv.core.runtime.Loop;
 import io.probekv.core.txn.ClientSession;
 import io.probekv.core.txn.Coordinator;
 import io.probekv.core.txn.lifecycle.ClientOrigin;
@@ -29,6 +28,7 @@ import io.probekv.protocol.wire.UnsupportedVersionException;
 import io.probekv.protocol.wire.WireReader;
 import io.probekv.protocol.wire.WireWriter;
 import io.probekv.server.loop.FatalErrors;
+import io.probekv.server.loop.ServerLoop;
 import io.probekv.transport.Addresses;
 import io.probekv.transport.FrameWriter;
 import java.util.ArrayDeque;
@@ -76,6 +76,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final String user;
   private final long expectedClusterId;
   private final String transactionRefusal;
+
+  /** See {@link ClientLoopSelector}. */
+  private final boolean isShared;
+
   private final FrameWriter writer;
   private final FlushScheduler flusher;
   private final RefusalPause refusalPause = new RefusalPause();
@@ -92,10 +96,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** The cluster epoch of the last reply, or of the connection's start. */
   private long epochId;
 
+  /** The packet gap that the client knows, rounded down. */
+  private int packetGapMs;
+
   /** The time of the first read after the last reply. */
   private long unansweredSinceMs = Long.MAX_VALUE;
 
-  ClientConnection(LoopContext context, Channel channel, Grant grant, long expectedClusterId) {
+  ClientConnection(
+      LoopContext context, Channel channel, Grant grant, long expectedClusterId, boolean isShared) {
+    this.isShared = isShared;
     this.context = context;
     this.channel = channel;
     role = grant.role();
@@ -355,23 +364,44 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       pauseReading(pauseMs);
     }
     if (channel.isActive()) {
-      reportNewEpoch();
-      writeReply(writer, requestId, reply);
-      flusher.flushAfterGap();
+      reportChanges();
+      writeReply(writer, requestId, reply instanceof TxnReply.Pong pong ? adaptPong(pong) : reply);
+      if (reply instanceof TxnReply.Locked) {
+        // The transaction holds its locks for each further step.
+        flusher.flushAtTurnEnd();
+      } else {
+        flusher.flushAfterGap();
+      }
       if (!channel.isWritable()) {
         recordBufferUsage();
       }
     }
   }
 
-  /** A client that has a reply from the new epoch must refuse the servers of earlier ones. */
-  private void reportNewEpoch() {
-    Loop loop = context.getLoop();
-    if (epochId != loop.getEpochId()) {
+  /**
+   * Sends a notice if the epoch or the packet gap has changed. A client that has a reply from the
+   * new epoch must refuse the servers of earlier ones.
+   */
+  private void reportChanges() {
+    ServerLoop loop = context.getLoop();
+    int newGapMs = (int) (loop.getPacketPacer().getGapMicros() / 1000);
+    if (epochId != loop.getEpochId() || packetGapMs != newGapMs) {
       epochId = loop.getEpochId();
+      packetGapMs = newGapMs;
       writeReply(
-          writer, NOTICE_REQUEST_ID, new TxnReply.Pong(loop.getLoopCount(), 0, null, epochId));
+          writer,
+          NOTICE_REQUEST_ID,
+          adaptPong(new TxnReply.Pong(loop.getLoopCount(), 0, null, epochId)));
     }
+  }
+
+  private TxnReply.Pong adaptPong(TxnReply.Pong pong) {
+    return new TxnReply.Pong(
+        isShared ? 1 : pong.loopCount(),
+        pong.timestamp(),
+        pong.wallClock(),
+        pong.epochId(),
+        packetGapMs);
   }
 
   private void scheduleTurnEnd() {

@@ -7,10 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when one connection writes its next packet.
  *
- * <p>While packets queue, each further one delays all others. A connection therefore keeps a gap
- * between its packets, in proportion to that queue, and what is due within the gap shares one. An
- * idle network has no gap, and neither has the first packet of an idle connection. See
- * journal/decisions/packets.md.
+ * <p>A connection keeps the gap of the server's {@code PacketPacer} between its packets, and what
+ * is due within the gap shares one. The first packet of an idle connection does not wait.
  */
 final class FlushScheduler {
   /** Setting and serving a timer costs about as much as waiting this long saves. */
@@ -42,7 +40,8 @@ final class FlushScheduler {
   /** Flushes once the gap after the previous packet has passed. */
   void flushAfterGap() {
     if (dueMicros != 0) {
-      flushWithin(lastFlushMicros + loop.getPacketGapMicros() - loop.getMonotonicMicros());
+      flushWithin(
+          lastFlushMicros + loop.getPacketPacer().getGapMicros() - loop.getMonotonicMicros());
     }
   }
 
@@ -67,6 +66,7 @@ final class FlushScheduler {
   private void runFlush() {
     dueMicros = NOT_DUE;
     lastFlushMicros = loop.getMonotonicMicros();
+    loop.getPacketPacer().countPacket();
     flush.run();
   }
 }

@@ -27,6 +27,7 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
   private static final long TIMEOUT_SECONDS = 10;
   private final Channel channel;
   private final List<LoopContext> loops;
+  private final ClientLoopSelector loopSelector;
   private final boolean isStandalone;
 
   /** Frames that were read together with the handshake. */
@@ -35,7 +36,12 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
   private final Future<?> timeout;
   private boolean hasHandshake;
 
-  private HandshakeHandler(Channel channel, List<LoopContext> loops, boolean isStandalone) {
+  private HandshakeHandler(
+      Channel channel,
+      List<LoopContext> loops,
+      ClientLoopSelector loopSelector,
+      boolean isStandalone) {
+    this.loopSelector = loopSelector;
     this.isStandalone = isStandalone;
     this.channel = channel;
     this.loops = loops;
@@ -45,14 +51,18 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
             .schedule(() -> ChannelErrors.closeChannel(channel), TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
-  public static void acceptChannel(Channel channel, List<LoopContext> loops, boolean isStandalone) {
+  public static void acceptChannel(
+      Channel channel,
+      List<LoopContext> loops,
+      ClientLoopSelector loopSelector,
+      boolean isStandalone) {
     loops.get(0).getAuthenticator().secureChannel(channel);
     channel
         .pipeline()
         .addLast(
             new InputCounter(),
             new FrameDecoder(Handshake.MAX_FRAME_BYTES),
-            new HandshakeHandler(channel, loops, isStandalone));
+            new HandshakeHandler(channel, loops, loopSelector, isStandalone));
     channel.config().setAutoRead(true);
   }
 
@@ -129,7 +139,12 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
   }
 
   private void acceptClient(Handshake.Client client) {
-    LoopContext target = loops.get(Math.floorMod(client.routingKey(), loops.size()));
+    LoopContext.Member member = loops.get(0).findMember();
+    ClientLoopSelector.Selection selection =
+        loopSelector.selectLoop(
+            client.routingKey(), member != null && member.transport().isClusterLarge());
+    channel.closeFuture().addListener(closed -> selection.onClosed().run());
+    LoopContext target = loops.get(selection.loopIndex());
     Reply.Failure clusterError = target.checkClusterId(client.clusterId());
     Grant grant = target.getAuthenticator().findGrant(channel);
     if (grant == null) {
@@ -144,7 +159,9 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
           () ->
               channel
                   .pipeline()
-                  .addLast(new ClientConnection(target, channel, grant, client.clusterId())));
+                  .addLast(
+                      new ClientConnection(
+                          target, channel, grant, client.clusterId(), selection.isShared())));
     }
   }
 

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.probekv.server.loop.InputBudget;
 import io.probekv.server.loop.ServerLoop;
 import io.probekv.server.loop.Sockets;
 import java.io.IOException;
@@ -52,6 +53,7 @@ public final class Listener {
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.AUTO_READ, false)
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, InputBudget.ALLOCATOR)
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override

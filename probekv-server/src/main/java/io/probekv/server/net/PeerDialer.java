@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.probekv.core.auth.Role;
 import io.probekv.protocol.Limits;
+import io.probekv.server.loop.InputBudget;
 import io.probekv.server.loop.ServerLoop;
 import io.probekv.server.loop.Sockets;
 import io.probekv.transport.Addresses;
@@ -56,6 +57,7 @@ final class PeerDialer {
         .group(loop.getEventLoop())
         .channel(Sockets.getChannelType())
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+        .option(ChannelOption.RECVBUF_ALLOCATOR, InputBudget.ALLOCATOR)
         .handler(new FrameDecoder(Limits.MAX_FRAME_BYTES))
         .connect(address);
   }

@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One loop's links to the other servers, created on demand.
  *
- * <p>With many peers, all loops of two servers share one connection, so that their messages and TCP
- * acknowledgements share packets. With few, each loop has its own, so that all loops share the
- * work.
+ * <p>In a large cluster, all loops of two servers share one connection, so that their messages and
+ * TCP acknowledgements share packets. In a small one, each loop has its own, which saves a hand-off
+ * between threads and lets all loops share the work.
  */
 public final class PeerTransport {
   private static final long PACKET_SETTINGS_PERIOD_MS = 50;
-  private static final int MIN_PEERS_PER_LOOP_TO_SHARE = 2;
+  private static final int MAX_SMALL_CLUSTER_SERVERS = 6;
 
   private final ServerLoop loop;
   private final NetworkSettings settings;
@@ -98,10 +98,14 @@ public final class PeerTransport {
     getLink(handshake.serverId()).attachChannel(channel, handshake.zone(), handshake.serverId());
   }
 
+  /** Returns whether connections join processes instead of loops. Any thread may call it. */
+  boolean isClusterLarge() {
+    return clusterMap.get().servers().size() > MAX_SMALL_CLUSTER_SERVERS;
+  }
+
   private int getLinkLoopIndex(int serverId) {
-    int loopCount = loop.getLoopCount();
-    return clusterMap.get().servers().size() > MIN_PEERS_PER_LOOP_TO_SHARE * loopCount
-        ? (loop.getServerId() + serverId) % loopCount
+    return isClusterLarge()
+        ? (loop.getServerId() + serverId) % loop.getLoopCount()
         : loop.getLoopIndex();
   }
 
@@ -170,7 +174,9 @@ public final class PeerTransport {
 
   private void refreshPacketSettings() {
     loop.schedule(PACKET_SETTINGS_PERIOD_MS, this::refreshPacketSettings);
-    loop.setServerCount(clusterMap.get().servers().size());
+    if (loop.getLoopIndex() == 0) {
+      loop.getPacketPacer().updateGap(clusterMap.get().servers().size(), loop.getMonotonicMicros());
+    }
     // The kernel changes the mode when its 40 ms timer for an acknowledgement expires.
     long minInputMs = loop.getMonotonicMs() - 3 * PACKET_SETTINGS_PERIOD_MS;
     linksByServerId.values().forEach(link -> link.delayAcknowledgements(minInputMs));

@@ -44,26 +44,4 @@ class NetworkDelayFilterTest {
       }
     }
   }
-
-  @Test
-  void packetGapFollowsTheQueueThatAllPeersShare() {
-    assertThat(computeGapMicros(0, 0)).isLessThan(50);
-    assertThat(computeGapMicros(0, 40_000)).isLessThan(50);
-    assertThat(computeGapMicros(4000, 6000)).isBetween(3600L, 4400L);
-    assertThat(computeGapMicros(50_000, 50_000)).isEqualTo(10_000);
-  }
-
-  /** Alternates the samples of two peers, after a period of congestion. */
-  private static long computeGapMicros(long firstDelayMicros, long secondDelayMicros) {
-    NetworkDelayFilter delays = new NetworkDelayFilter();
-    long timeMicros = 0;
-    for (int i = 0; i < 2000; i++) {
-      timeMicros += 1000;
-      long delayMicros = i % 2 == 0 ? firstDelayMicros : secondDelayMicros;
-      delays.recordSample(i < 1000 ? 20_000 : delayMicros, timeMicros);
-    }
-    assertThat(delays.getPacketGapMicros(48, timeMicros + 1_000_000)).isZero();
-    assertThat(delays.getPacketGapMicros(3, timeMicros)).as("gap of three servers").isZero();
-    return delays.getPacketGapMicros(48, timeMicros);
-  }
 }

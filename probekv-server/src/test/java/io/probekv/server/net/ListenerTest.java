@@ -36,7 +36,7 @@ class ListenerTest {
 
   @Test
   void connectionBeyondTheLimitIsClosedUntilAnotherEnds() throws Exception {
-    EventLoopGroup acceptor = Sockets.createAuxiliaryGroup("acceptor");
+    EventLoopGroup acceptor = Sockets.createAuxiliaryGroup("acceptor", 1);
     LinkedBlockingQueue<Channel> accepted = new LinkedBlockingQueue<>();
     InetSocketAddress address =
         Listener.bindPort(

@@ -15,6 +15,7 @@ import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.wire.WireReader;
+import io.probekv.server.loop.PacketPacer;
 import io.probekv.server.loop.ServerLoop;
 import io.probekv.server.security.Authenticator;
 import java.io.DataInputStream;
@@ -81,7 +82,12 @@ final class PeerConnectionTest {
   }
 
   @Test
-  void messagesOfLaterTurnsShareAFrameWhileTheNetworkQueues() throws IOException {
+  void messagesOfLaterTurnsShareAFrameAboveThePacketRate() throws IOException {
+    PacketPacer pacer = loop.getPacketPacer();
+    for (int i = 0; i < 100_000; i++) {
+      pacer.countPacket();
+    }
+    pacer.updateGap(48, 50_000);
     loop.execute(() -> link.sendMessage(RELEASE));
     try (Socket socket = listener.accept()) {
       DataInputStream input = skipHandshake(socket);
@@ -146,10 +152,6 @@ final class PeerConnectionTest {
   }
 
   private void sendInSeparateTurns(int messageCount) {
-    loop.setServerCount(48);
-    for (int i = 0; i < 500; i++) {
-      loop.recordNetworkDelay(20_000);
-    }
     link.sendMessage(RELEASE);
     if (messageCount > 1) {
       loop.runAtFlush(() -> loop.runAtTurnEnd(() -> sendInSeparateTurns(messageCount - 1)));

@@ -3,6 +3,7 @@ package io.probekv.sim.fleet;
 import static java.util.Objects.requireNonNull;
 
 import io.probekv.server.loop.NetworkDelayFilter;
+import io.probekv.server.loop.PacketPacer;
 import io.probekv.server.loop.RecentTurns;
 import io.probekv.server.loop.ServerLoop;
 import io.probekv.sim.CpuModel;
@@ -83,6 +84,7 @@ final class Machine implements CpuModel {
   private final SplittableRandom pauseRandom;
 
   private final RecentTurns recentTurns = new RecentTurns();
+  private final PacketPacer packetPacer = new PacketPacer();
   private final NetworkDelayFilter networkDelay = new NetworkDelayFilter();
   private final Int2ObjectOpenHashMap<MachineSocket> socketsByPeer = new Int2ObjectOpenHashMap<>();
   private final List<Packet> turnPackets = new ArrayList<>();
@@ -146,7 +148,12 @@ final class Machine implements CpuModel {
   }
 
   long getPacketGapMicros() {
-    return networkDelay.getPacketGapMicros(options.serverCount, simulator.getNowMicros());
+    return packetPacer.getGapMicros();
+  }
+
+  void countFlush() {
+    packetPacer.countPacket();
+    packetPacer.updateGap(options.serverCount, simulator.getNowMicros());
   }
 
   /**

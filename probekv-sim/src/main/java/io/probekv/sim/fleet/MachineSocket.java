@@ -2,6 +2,7 @@ package io.probekv.sim.fleet;
 
 import static java.util.Objects.requireNonNull;
 
+import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.LinkPing;
 import io.probekv.protocol.peer.PeerMessage;
@@ -42,7 +43,8 @@ final class MachineSocket {
 
   /** Sends a request or a reply, and runs {@code payload} on the peer when it arrives. */
   void sendClientMessage(Class<?> type, Runnable payload) {
-    queuePayload(type, false, machine.isServer() ? getRemainingGapMicros() : 0, payload);
+    boolean keepsGap = machine.isServer() && type != TxnReply.Locked.class;
+    queuePayload(type, false, keepsGap ? getRemainingGapMicros() : 0, payload);
   }
 
   void sendPeerMessage(PeerMessage message, Runnable payload) {
@@ -100,6 +102,9 @@ final class MachineSocket {
 
   private void flushPayloads() {
     if (!pendingPayloads.isEmpty()) {
+      if (lastFlushMicros != machine.simulator.getNowMicros()) {
+        machine.countFlush();
+      }
       machine.sendPayloads(this, requireNonNull(pendingType), pendingPayloads);
       pendingPayloads.clear();
       dueMicros = NOT_DUE;

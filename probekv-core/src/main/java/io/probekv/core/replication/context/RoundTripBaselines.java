@@ -10,7 +10,7 @@ import java.util.Map;
 public final class RoundTripBaselines {
   private static final long RISE_MICROS_PER_MS = 16;
 
-  /** A baseline that rose at once would follow jitter, and shrink the packet gap under load. */
+  /** A baseline that rose at once would follow jitter. */
   private static final long HOLD_MS = 2000;
 
   private record Minimum(long roundTripMicros, long sampledAtMs) {

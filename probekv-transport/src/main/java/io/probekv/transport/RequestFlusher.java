@@ -1,0 +1,81 @@
+package io.probekv.transport;
+
+/**
+ * Decides when a client's connection writes its next packet.
+ *
+ * <p>While its server keeps a gap between packets, the client sends one packet after each of the
+ * server's. So it needs no limit of its own, its packets carry the TCP acknowledgements, and a
+ * request that follows from a reply does not wait. Without input it keeps the server's gap.
+ */
+final class RequestFlusher {
+  private final ClientRuntime runtime;
+  private final Runnable flush;
+  private final Runnable flushTask = this::runFlush;
+  private final Runnable timerTask = this::handleTimer;
+  private long gapMicros;
+  private long lastFlushMicros;
+  private boolean hasInputSinceFlush;
+  private boolean hasRequests;
+  private boolean isFlushQueued;
+  private boolean isTimerScheduled;
+
+  RequestFlusher(ClientRuntime runtime, Runnable flush) {
+    this.runtime = runtime;
+    this.flush = flush;
+  }
+
+  void setGapMs(int gapMs) {
+    gapMicros = gapMs * 1000L;
+  }
+
+  /** Follows each request. One that {@code isUrgent} ends the gap. */
+  void recordRequest(boolean isUrgent) {
+    hasRequests = true;
+    if (isUrgent || hasInputSinceFlush || gapMicros == 0) {
+      queueFlush();
+    } else if (!isFlushQueued && !isTimerScheduled) {
+      flushAfterGap();
+    }
+  }
+
+  void recordInput() {
+    hasInputSinceFlush = true;
+    if (hasRequests) {
+      queueFlush();
+    }
+  }
+
+  private void flushAfterGap() {
+    // The margin lets the server's next packet come first. Its gap is rounded down.
+    long delayMicros = lastFlushMicros + gapMicros + 1000 - runtime.getMonotonicMicros();
+    if (delayMicros <= 0) {
+      queueFlush();
+    } else {
+      isTimerScheduled = true;
+      runtime.schedule(delayMicros, timerTask);
+    }
+  }
+
+  private void handleTimer() {
+    isTimerScheduled = false;
+    if (hasRequests) {
+      flushAfterGap();
+    }
+  }
+
+  /** The task follows the input and the tasks at hand, whose requests then share its packet. */
+  private void queueFlush() {
+    if (!isFlushQueued) {
+      isFlushQueued = true;
+      runtime.execute(flushTask);
+    }
+  }
+
+  private void runFlush() {
+    isFlushQueued = false;
+    hasRequests = false;
+    hasInputSinceFlush = false;
+    lastFlushMicros = runtime.getMonotonicMicros();
+    flush.run();
+  }
+}
