@@ -32,12 +32,11 @@ public final class Limits {
   /** Returns a message that names the first limit that {@code keys} exceed, or null. */
   public static @Nullable String checkKeys(List<Key> keys) {
     long totalBytes = 0;
-    for (Key key : keys) {
-      if (key.getBytes().length > MAX_KEY_BYTES) {
-        return describeExcess("key length", key.getBytes().length, MAX_KEY_BYTES);
-      }
-      if (key.isStripe()) {
-        return STRIPE_ACCESS;
+    for (int i = 0; i < keys.size(); i++) {
+      Key key = keys.get(i);
+      String problem = checkKey(key);
+      if (problem != null) {
+        return problem;
       }
       totalBytes += key.getBytes().length;
     }
@@ -46,21 +45,40 @@ public final class Limits {
 
   /** Returns a message that names the first limit that {@code write} exceeds, or null. */
   public static @Nullable String checkWrite(Write write) {
-    if (write.key().getBytes().length > MAX_KEY_BYTES) {
-      return describeExcess("key length", write.key().getBytes().length, MAX_KEY_BYTES);
+    return write instanceof Write.Put put
+        ? checkWrite(
+            put.key(),
+            put.kind() != null && put.kind().isStriped(),
+            put.value().length,
+            put.ttlMs())
+        : checkWrite(write.key(), write.asAddStripes() != null, 0, 0);
+  }
+
+  /** Likewise, for the write at {@code cursor}. */
+  public static @Nullable String checkWrite(WriteCursor cursor) {
+    return checkWrite(
+        cursor,
+        cursor.isStripeChange() || cursor.getValueKind().isStriped(),
+        cursor.getValueLength(),
+        cursor.getTtlMs());
+  }
+
+  private static @Nullable String checkWrite(
+      KeyView key, boolean changesStripes, int valueLength, long ttlMs) {
+    String problem = checkKey(key);
+    if (problem != null || changesStripes) {
+      return problem != null ? problem : STRIPE_ACCESS;
     }
-    if (write.key().isStripe()
-        || write.asAddStripes() != null
-        || (write instanceof Write.Put put && put.kind() != null && put.kind().isStriped())) {
-      return STRIPE_ACCESS;
+    return valueLength > MAX_VALUE_BYTES
+        ? describeExcess("value length", valueLength, MAX_VALUE_BYTES)
+        : checkRange("ttlMs", ttlMs, 0, MAX_TTL_MS);
+  }
+
+  private static @Nullable String checkKey(KeyView key) {
+    if (key.getKeyLength() > MAX_KEY_BYTES) {
+      return describeExcess("key length", key.getKeyLength(), MAX_KEY_BYTES);
     }
-    if (write instanceof Write.Put put) {
-      if (put.value().length > MAX_VALUE_BYTES) {
-        return describeExcess("value length", put.value().length, MAX_VALUE_BYTES);
-      }
-      return checkRange("ttlMs", put.ttlMs(), 0, MAX_TTL_MS);
-    }
-    return null;
+    return key.isStripe() ? STRIPE_ACCESS : null;
   }
 
   /** Returns a message that names the first limit that {@code operation} exceeds, or null. */
@@ -68,9 +86,7 @@ public final class Limits {
     if (operation instanceof Condition.Equals equals && equals.value().length > MAX_VALUE_BYTES) {
       return describeExcess("value length", equals.value().length, MAX_VALUE_BYTES);
     }
-    return operation instanceof Write write
-        ? checkWrite(write)
-        : checkKeys(List.of(operation.key()));
+    return operation instanceof Write write ? checkWrite(write) : checkKey(operation.key());
   }
 
   /** Returns a message if a transaction of this size exceeds a limit, or null. */

@@ -132,28 +132,19 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
     return decoded[writeIndex];
   }
 
-  /** Returns the writes whose element of {@code groups} is {@code group}, in their order. */
-  public WriteList select(int[] groups, int group) {
-    int count = 0;
+  /** Returns the writes at the first {@code count} of {@code writeIndexes}, which must ascend. */
+  public WriteList select(int[] writeIndexes, int count) {
+    if (count == 0 || count == size()) {
+      return count == 0 ? EMPTY : this;
+    }
     int byteCount = 0;
-    for (int i = 0; i < size(); i++) {
-      if (groups[i] == group) {
-        count++;
-        byteCount += getEndOffset(i) - getStartOffset(i);
-      }
-    }
-    if (count == size()) {
-      return this;
-    }
-    if (count == 0) {
-      return EMPTY;
+    for (int i = 0; i < count; i++) {
+      byteCount += getEndOffset(writeIndexes[i]) - getStartOffset(writeIndexes[i]);
     }
     Builder builder = new Builder(count, byteCount);
     WriteCursor cursor = new WriteCursor();
-    for (int i = 0; i < size(); i++) {
-      if (groups[i] == group) {
-        builder.appendCopy(cursor.moveTo(this, i));
-      }
+    for (int i = 0; i < count; i++) {
+      builder.appendCopy(cursor.moveTo(this, writeIndexes[i]));
     }
     return new WriteList(
         builder.output.getBuffer(), builder.index, builder.sizeBytes, builder.hasAdditions);

@@ -1,6 +1,5 @@
 package io.probekv.core.deadlock;
 
-import io.probekv.core.deadlock.TrackedTransaction.PendingWait;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.DeadlockCycle;
@@ -49,16 +48,9 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
     this.validator = new CycleValidator(loop, this::abortIfWaiting);
   }
 
-  /**
-   * Records a lock request or prepare that is about to be sent, and returns the probe that it
-   * carries.
-   */
-  public @Nullable ProbeAttachment onWaitStarted(TrackedTransaction txn, int waitId, int shardId) {
-    if (txn.isDetectionEnded) {
-      return null;
-    }
-    txn.addPendingWait(waitId, shardId);
-    return txn.isBlocker ? createProbe(txn.probePriority) : null;
+  /** Returns the probe that the next lock request or prepare of {@code txn} carries, or null. */
+  public @Nullable ProbeAttachment createAttachment(TrackedTransaction txn) {
+    return txn.isBlocker && !txn.isDetectionEnded ? createProbe(txn.probePriority) : null;
   }
 
   /** Records a shard's report that a direct request of {@code txn} is in a lock queue. */
@@ -89,7 +81,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
 
   /** Returns whether {@code waitId} names intents of {@code txn} that are not retracted. */
   public boolean hasAnnouncedIntents(TrackedTransaction txn, int waitId) {
-    return IntentAnnouncer.hasIntents(txn, waitId);
+    return txn.intentWaits != null && txn.intentWaits.findWait(waitId) != null;
   }
 
   /** Records a shard's report that the call {@code waitId} is in a lock queue. */
@@ -101,11 +93,10 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   }
 
   /**
-   * Records a reply; {@code blocksOthers} is the result of {@link
-   * ShardDetector#takeBlockingNotice}.
+   * Records the end of a wait, which has left the calls of {@code txn}; {@code blocksOthers} is the
+   * result of {@link ShardDetector#takeBlockingNotice}.
    */
-  public void onWaitEnded(TrackedTransaction txn, int waitId, boolean blocksOthers) {
-    txn.removePendingWait(waitId);
+  public void onWaitEnded(TrackedTransaction txn, boolean blocksOthers) {
     if (!txn.isWaiting()) {
       validator.cancelValidations(txn.getTxnId());
     }
@@ -119,7 +110,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
    */
   public void onTransactionEnded(TrackedTransaction txn) {
     txn.isDetectionEnded = true;
-    txn.clearPendingWaits();
+
     validator.cancelValidations(txn.getTxnId());
   }
 
@@ -205,7 +196,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   }
 
   private void forwardProbe(TrackedTransaction txn, ProbeAttachment header, List<WaitEdge> path) {
-    if (txn.hasMorePendingWaits(header.width())) {
+    if (txn.countPendingWaits() > header.width()) {
       return;
     }
     List<PendingWait> waits = txn.listPendingWaits();

@@ -1,7 +1,6 @@
 package io.probekv.core.deadlock;
 
 import io.micrometer.core.instrument.Counter;
-import io.probekv.core.deadlock.TrackedTransaction.PendingWait;
 import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.LockMode;
@@ -69,7 +68,7 @@ final class HoldForwarder {
           txn.hasManyStalledHolds = true;
         }
         boolean hasHighDegree =
-            txn.hasManyStalledHolds || txn.hasMorePendingWaits(MAX_LOW_DEGREE_WAIT_COUNT);
+            txn.hasManyStalledHolds || txn.countPendingWaits() > MAX_LOW_DEGREE_WAIT_COUNT;
         (hasHighDegree ? highDegreeHolds : lowDegreeHolds)
             .computeIfAbsent(txn, unused -> new ArrayList<>(1))
             .add(hold);

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -81,9 +80,8 @@ final class IntentAnnouncer {
         (shardId, shardIntents) -> {
           int waitId =
               state.waitIdsByShard.computeIfAbsent(
-                  shardId.intValue(), (int unused) -> --state.lastWaitId);
-          txn.addPendingWait(waitId, shardId);
-          Objects.requireNonNull(txn.findPendingWait(waitId)).isReportedQueued = true;
+                  shardId.intValue(),
+                  (int unused) -> addIntentWait(txn, --state.lastWaitId, shardId));
           addAnnouncement(
               shardId,
               new LockIntent.Announcement(
@@ -96,17 +94,21 @@ final class IntentAnnouncer {
         });
   }
 
-  static boolean hasIntents(TrackedTransaction txn, int waitId) {
-    return txn.intentState != null && txn.intentState.waitIdsByShard.containsValue(waitId);
+  /** Returns {@code waitId}. */
+  private static int addIntentWait(TrackedTransaction txn, int waitId, int shardId) {
+    PendingWait wait = new PendingWait(waitId, shardId, /* isLockWait= */ true);
+    wait.isReportedQueued = true;
+    if (txn.intentWaits == null) {
+      txn.intentWaits = new WaitList<>();
+    }
+    txn.intentWaits.addWait(wait);
+    return waitId;
   }
 
   /** Invalidates the edges of the announced intents of {@code txn}. They expire at their shards. */
   static void retractIntents(TrackedTransaction txn) {
     if (txn.intentState != null) {
-      txn.intentState
-          .waitIdsByShard
-          .values()
-          .forEach((int waitId) -> txn.removePendingWait(waitId));
+      txn.intentWaits = null;
       txn.intentState.waitIdsByShard.clear();
     }
   }

@@ -4,31 +4,19 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.InheritedAge;
 import io.probekv.protocol.peer.Shortcut.LockId;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The detector's state for one transaction, at its coordinator. */
 public class TrackedTransaction {
-  /** One lock request or prepare that has not been answered, or the intents on one shard. */
-  static final class PendingWait {
-    final int waitId;
-    int shardId;
-
-    /** Whether an owner check of its shard has listed it in a lock queue. */
-    boolean isReportedQueued;
-
-    PendingWait(int waitId) {
-      this.waitId = waitId;
-    }
-  }
-
   private final TxnId txnId;
   private final long age;
   private final String label;
-  private final Map<Integer, PendingWait> pendingWaits = new LinkedHashMap<>();
+  private final WaitList<?> calls;
+
+  /** Null unless it has announced intents. */
+  @Nullable WaitList<PendingWait> intentWaits;
+
   boolean isBlocker;
   boolean hasSentPrepares;
   boolean isDetectionEnded;
@@ -45,7 +33,9 @@ public class TrackedTransaction {
   private InheritedAge previousInheritedAge = InheritedAge.NONE;
   private long inheritancePeriod;
 
-  public TrackedTransaction(TxnId txnId, long age, String label) {
+  /** {@code calls} is the live list of its unanswered calls. */
+  public TrackedTransaction(TxnId txnId, long age, String label, WaitList<?> calls) {
+    this.calls = calls;
     this.txnId = txnId;
     this.age = age;
     this.label = label;
@@ -101,35 +91,36 @@ public class TrackedTransaction {
     return inheritedAge.selectOlder(previousInheritedAge);
   }
 
-  final boolean hasMorePendingWaits(int count) {
-    return pendingWaits.size() > count;
+  /** Counts its lock waits and intents. None counts once its detection has ended. */
+  final int countPendingWaits() {
+    return isDetectionEnded
+        ? 0
+        : calls.getLockWaitCount() + (intentWaits == null ? 0 : intentWaits.size());
   }
 
   final boolean isWaiting() {
-    return !pendingWaits.isEmpty();
+    return countPendingWaits() > 0;
   }
 
-  /** Returns a copy, newest first. */
+  /** Returns a copy of the waits that {@link #countPendingWaits} counts, newest first. */
   final List<PendingWait> listPendingWaits() {
-    List<PendingWait> waits = new ArrayList<>(pendingWaits.values());
-    Collections.reverse(waits);
+    List<PendingWait> waits = new ArrayList<>();
+    if (!isDetectionEnded) {
+      waits.addAll(intentWaits == null ? List.of() : intentWaits);
+      for (int i = calls.size() - 1; i >= 0; i--) {
+        if (calls.get(i).isLockWait) {
+          waits.add(calls.get(i));
+        }
+      }
+    }
     return waits;
   }
 
   final @Nullable PendingWait findPendingWait(int waitId) {
-    return pendingWaits.get(waitId);
-  }
-
-  /** Records a request, which may be a resent one. */
-  final void addPendingWait(int waitId, int shardId) {
-    pendingWaits.computeIfAbsent(waitId, PendingWait::new).shardId = shardId;
-  }
-
-  final void removePendingWait(int waitId) {
-    pendingWaits.remove(waitId);
-  }
-
-  final void clearPendingWaits() {
-    pendingWaits.clear();
+    PendingWait wait = calls.findWait(waitId);
+    if (wait == null && intentWaits != null) {
+      wait = intentWaits.findWait(waitId);
+    }
+    return isDetectionEnded || wait == null || !wait.isLockWait ? null : wait;
   }
 }

@@ -4,6 +4,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.Operation;
 import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.LockIntent;
@@ -59,6 +60,10 @@ public final class Costs {
       totalBytes += KEY_OVERHEAD_BYTES + keys.get(endIndex).getBytes().length;
     }
     return endIndex;
+  }
+
+  public static long estimateOperations(WriteList writes) {
+    return writes.size() * KEY_OVERHEAD_BYTES + writes.getSizeBytes();
   }
 
   public static long estimateOperations(List<? extends Operation> operations) {

@@ -1,21 +1,20 @@
 package io.probekv.core.stripe;
 
-import io.probekv.core.collection.FilteredKeyMap;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.Operation;
-import io.probekv.protocol.Write;
+import io.probekv.protocol.KeyView;
+import io.probekv.protocol.WriteCursor;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.protocol.stripe.StripedCounter;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One coordinator's hints about striped counters, and its choice of a stripe for each add. A wrong
@@ -43,16 +42,28 @@ public final class StripeHints {
   private static final int MAX_RANDOM_CANDIDATES = 8;
 
   private static final class Hint {
+    final Key key;
     int stripeCount;
     long expiryMs;
     long renewalMs;
+
+    Hint(Key key) {
+      this.key = key;
+    }
   }
 
   private final Loop loop;
   private final ShardRouter router;
   private final IntPredicate isShardResponsive;
   private final long maxHintCount;
-  private final Map<Key, Hint> hintsByKey = new FilteredKeyMap<>();
+
+  /** Of two keys with one hash, only the later has a hint. */
+  private final Int2ObjectOpenHashMap<Hint> hintsByKeyHash = new Int2ObjectOpenHashMap<>();
+
+  private final WriteList.Builder routedWrites = new WriteList.Builder();
+
+  /** The slots of the first writes of the commit that is being routed, whose shards take part. */
+  private final IntArrayList candidateSlots = new IntArrayList(MAX_CANDIDATE_WRITES);
 
   /** The hints of all loops take at most an eighth of the server's {@code budgetBytes}. */
   public StripeHints(
@@ -82,10 +93,11 @@ public final class StripeHints {
     } else if (message.stripeCount() == 0) {
       removeHint(message.key());
     } else {
-      if (hintsByKey.size() >= maxHintCount) {
-        hintsByKey.clear();
+      if (hintsByKeyHash.size() >= maxHintCount) {
+        hintsByKeyHash.clear();
       }
-      Hint hint = hintsByKey.computeIfAbsent(message.key(), unused -> new Hint());
+      Hint hint = new Hint(message.key());
+      hintsByKeyHash.put(message.key().getKeyHash(), hint);
       long leaseMs = computeLeaseMs(router.getClusterMap());
       hint.stripeCount = message.stripeCount();
       hint.expiryMs = loop.getMonotonicMs() + leaseMs;
@@ -96,81 +108,107 @@ public final class StripeHints {
 
   /** Forgets the stripes of the base key {@code key}. */
   public void removeHint(Key key) {
-    if (!hintsByKey.isEmpty()) {
-      hintsByKey.remove(key);
+    if (hasHint(key)) {
+      hintsByKeyHash.remove(key.getKeyHash());
     }
   }
 
-  /** Returns whether {@code operation} needs the whole value of a counter that may be striped. */
-  public boolean needsAllStripes(Operation operation) {
-    return !hintsByKey.isEmpty()
-        && !(operation instanceof Write.Add add && StripedCounter.canAddToBase(add))
-        && hintsByKey.containsKey(operation.key());
+  /** Returns whether {@code key} may be a striped counter. */
+  public boolean hasHint(KeyView key) {
+    return findHint(key) != null;
   }
 
   /**
    * Returns {@code writes} with each credit of a striped counter moved to a stripe, if possible on
    * a shard that takes part anyway. Those to {@code baseKeys} stay on the base key.
    */
-  public List<Write> routeAdds(List<Write> writes, Set<Key> baseKeys) {
-    if (hintsByKey.isEmpty()) {
+  public WriteList routeAdds(WriteList writes, Set<Key> baseKeys, WriteCursor cursor) {
+    if (hintsByKeyHash.isEmpty()) {
       return writes;
     }
-    List<Write> routed = new ArrayList<>(writes.size());
-    List<Write.Add> movableAdds = new ArrayList<>(2);
-    for (Write write : writes) {
-      if (write instanceof Write.Add add
-          && StripedCounter.canAddToStripe(add)
-          && useLease(add.key())
-          && !baseKeys.contains(add.key())) {
-        movableAdds.add(add);
+    candidateSlots.clear();
+    boolean hasMovableAdd = false;
+    for (cursor.reset(writes); cursor.next(); ) {
+      if (findUsableHint(cursor, baseKeys) == null) {
+        addCandidate(cursor.getSlot());
       } else {
-        routed.add(write);
+        hasMovableAdd = true;
       }
     }
-    for (Write.Add add : movableAdds) {
-      routed.add(new Write.Add(choosePart(add.key(), routed), add.delta(), add.floor()));
+    if (!hasMovableAdd) {
+      return writes;
     }
-    return routed;
+    for (cursor.reset(writes); cursor.next(); ) {
+      Hint hint = findUsableHint(cursor, baseKeys);
+      if (hint == null) {
+        routedWrites.appendCopy(cursor);
+      } else {
+        routedWrites.appendAdd(
+            hint.key, chooseStripeIndex(hint), cursor.getDelta(), cursor.getFloor());
+      }
+    }
+    return routedWrites.build();
   }
 
-  /** Returns whether {@code key} has a current hint, and asks for its renewal if that is due. */
-  private boolean useLease(Key key) {
-    Hint hint = hintsByKey.get(key);
+  private @Nullable Hint findHint(KeyView key) {
+    Hint hint = hintsByKeyHash.isEmpty() ? null : hintsByKeyHash.get(key.getKeyHash());
+    return hint != null && hint.key.hasSameKey(key) ? hint : null;
+  }
+
+  /**
+   * Returns the current hint by which the write at {@code cursor} may go to a stripe, or null. It
+   * asks for the hint's renewal if that is due.
+   */
+  private @Nullable Hint findUsableHint(WriteCursor cursor, Set<Key> baseKeys) {
+    Hint hint =
+        cursor.isAdd() && StripedCounter.canAddToStripe(cursor.getDelta(), cursor.getFloor())
+            ? findHint(cursor)
+            : null;
     if (hint == null) {
-      return false;
+      return null;
     }
     long nowMs = loop.getMonotonicMs();
     if (nowMs >= hint.renewalMs) {
       hint.renewalMs = nowMs + RENEWAL_RETRY_MS;
-      int shardId = findShard(key).id();
+      int shardId = findShard(hint.key.getSlot()).id();
       int leaderId = router.getLeader(shardId);
       if (leaderId != 0) {
-        loop.send(leaderId, new StripeMessage.QueryStripes(shardId, loop.getLoopIndex(), key));
+        loop.send(leaderId, new StripeMessage.QueryStripes(shardId, loop.getLoopIndex(), hint.key));
       }
     }
-    return nowMs < hint.expiryMs;
+    return nowMs < hint.expiryMs && !baseKeys.contains(hint.key) ? hint : null;
   }
 
-  private Key choosePart(Key key, List<Write> otherWrites) {
-    int stripeCount = Objects.requireNonNull(hintsByKey.get(key)).stripeCount;
-    for (int i = 0; i < Math.min(otherWrites.size(), MAX_CANDIDATE_WRITES); i++) {
-      ShardInfo shard = findShard(otherWrites.get(i).key());
-      int index = key.findLowestStripeIndex(shard.firstSlot(), shard.endSlot());
-      if (index <= stripeCount) {
-        return key.getStripe(index);
+  private int chooseStripeIndex(Hint hint) {
+    for (int i = 0; i < candidateSlots.size(); i++) {
+      ShardInfo shard = findShard(candidateSlots.getInt(i));
+      int index = hint.key.findLowestStripeIndex(shard.firstSlot(), shard.endSlot());
+      if (index <= hint.stripeCount) {
+        return index;
       }
     }
+    Key part = chooseResponsivePart(hint);
+    addCandidate(part.getSlot());
+    return part.getStripeIndex();
+  }
+
+  private Key chooseResponsivePart(Hint hint) {
     for (int i = 0; i < MAX_RANDOM_CANDIDATES; i++) {
-      Key part = key.getStripe(loop.getRandom().nextInt(stripeCount + 1));
-      if (isShardResponsive.test(findShard(part).id())) {
+      Key part = hint.key.getStripe(loop.getRandom().nextInt(hint.stripeCount + 1));
+      if (isShardResponsive.test(findShard(part.getSlot()).id())) {
         return part;
       }
     }
-    return key;
+    return hint.key;
   }
 
-  private ShardInfo findShard(Key key) {
-    return router.getClusterMap().findShard(key.getSlot());
+  private void addCandidate(int slot) {
+    if (candidateSlots.size() < MAX_CANDIDATE_WRITES) {
+      candidateSlots.add(slot);
+    }
+  }
+
+  private ShardInfo findShard(int slot) {
+    return router.getClusterMap().findShard(slot);
   }
 }

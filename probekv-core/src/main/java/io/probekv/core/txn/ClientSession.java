@@ -10,12 +10,12 @@ import io.probekv.core.txn.lifecycle.TransactionTable;
 import io.probekv.core.txn.read.LockingRead;
 import io.probekv.core.txn.read.ScanRead;
 import io.probekv.core.txn.read.SnapshotRead;
-import io.probekv.core.txn.state.PendingRequest;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.OperationDigest;
+import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
@@ -70,8 +70,7 @@ public final class ClientSession extends Session {
           beginTransaction(
               requestId, new TxnOptions(true, 0, 0, "", false, false, get.timeoutMs()), sink);
       if (transaction != null) {
-        new SnapshotRead(
-                transaction, requestId, get.keys(), (read, reply) -> transaction.end(reply))
+        new SnapshotRead(transaction, requestId, get.keys(), ClientSession::completeGet)
             .start(isInternal() ? null : Limits.checkKeys(get.keys()));
       }
     } else if (request instanceof TxnRequest.Scan scan) {
@@ -130,7 +129,7 @@ public final class ClientSession extends Session {
 
   /** Returns whether the scan may go on. Otherwise it has been answered. */
   private static boolean admitScan(Transaction transaction, long requestId, Key prefix) {
-    String excess = transaction.getQuotaUse().addScan(!prefix.hasHashTag());
+    String excess = transaction.addScan(!prefix.hasHashTag());
     return mayContinue(
         transaction,
         requestId,
@@ -149,27 +148,37 @@ public final class ClientSession extends Session {
   private void startRead(Transaction transaction, long requestId, TxnRequest.Read read) {
     CoordinatorOperation operation =
         transaction.getOptions().readOnly()
-            ? new SnapshotRead(transaction, requestId, read.keys(), transaction::completeRequest)
+            ? new SnapshotRead(transaction, requestId, read.keys(), ClientSession::completeRead)
             : new LockingRead(
                 transaction,
                 requestId,
                 read.keys(),
                 read.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED,
                 transaction.getOptions().readsUncommitted(),
-                (request, values) -> completeLockingRead(transaction, request, values));
+                ClientSession::completeLockingRead);
     operation.start(isInternal() ? null : RequestChecks.checkRead(transaction, read));
+  }
+
+  private static void completeGet(CoordinatorOperation read, Reply values) {
+    read.getTransaction().end(values);
+  }
+
+  private static void completeRead(CoordinatorOperation read, Reply values) {
+    read.getTransaction().completeRequest(read, values);
   }
 
   /**
    * The clock has observed the timestamps of the shards that served the read. So it is past the
    * expiry if the read has missed the request's expired record.
    */
-  private void completeLockingRead(Transaction transaction, PendingRequest request, Reply values) {
+  private static void completeLockingRead(CoordinatorOperation read, Reply values) {
+    Transaction transaction = read.getTransaction();
     long expiryTimestamp = transaction.getOptions().expiryTimestamp();
-    if (expiryTimestamp != 0 && context.clock().nextTimestamp() > expiryTimestamp) {
+    if (expiryTimestamp != 0
+        && transaction.getContext().clock().nextTimestamp() > expiryTimestamp) {
       transaction.abort(Reply.Failure.ofLateRefusal(transaction.getAge()));
     } else {
-      transaction.completeRequest(request, values);
+      completeRead(read, values);
     }
   }
 
@@ -212,8 +221,9 @@ public final class ClientSession extends Session {
       long requestId, TxnRequest.Commit commit, long deadlineTimestamp, ReplySink sink) {
     Transaction transaction = resolveTransaction(requestId, commit.handle(), commit.begin(), sink);
     if (transaction != null && adoptGrants(transaction, requestId, commit)) {
-      new CommitSequence(transaction, requestId, commit, deadlineTimestamp)
-          .start(isInternal() ? null : RequestChecks.checkCommit(transaction, commit));
+      WriteCursor cursor = new WriteCursor();
+      new CommitSequence(transaction, requestId, commit, deadlineTimestamp, cursor)
+          .start(isInternal() ? null : RequestChecks.checkCommit(transaction, commit, cursor));
     }
   }
 

@@ -8,9 +8,11 @@ import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.SlotCursor;
-import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteCursor;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.client.TxnRequest;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +48,9 @@ final class RequestChecks {
     return problem != null ? problem : Limits.checkKeys(request.keys());
   }
 
-  static @Nullable String checkCommit(Transaction transaction, TxnRequest.Commit commit) {
-    List<Write> writes = commit.writes();
+  static @Nullable String checkCommit(
+      Transaction transaction, TxnRequest.Commit commit, WriteCursor cursor) {
+    WriteList writes = commit.writes();
     if (transaction.hasPendingRequests()) {
       return "a transaction cannot commit while one of its reads is pending";
     }
@@ -55,24 +58,24 @@ final class RequestChecks {
         && !(writes.isEmpty() && commit.conditions().isEmpty())) {
       return "a read-only transaction cannot write or check conditions";
     }
-    Set<Key> keys = new ObjectOpenHashSet<>(Math.min(writes.size(), Limits.MAX_TRANSACTION_KEYS));
-    Set<Key> unmergedKeys = AddRanges.findUnmergedKeys(writes);
-    long totalBytes = 0;
+    int[] keyHashes = new int[writes.size()];
     long writtenKeyBytes = 0;
-    for (Write write : writes) {
-      String problem =
-          keys.add(write.key()) || unmergedKeys.contains(write.key())
-              ? Limits.checkWrite(write)
-              : "a commit has two writes to one key";
+    for (cursor.reset(writes); cursor.next(); ) {
+      String problem = Limits.checkWrite(cursor);
       if (problem != null) {
         return problem;
       }
-      totalBytes += write.getSizeBytes();
-      writtenKeyBytes += write.key().getBytes().length;
+      keyHashes[cursor.getIndex()] = cursor.getKeyHash();
+      writtenKeyBytes += cursor.getKeyLength();
     }
+    if (hasRepeatedElement(keyHashes) && hasRepeatedKey(writes, cursor)) {
+      return "a commit has two writes to one key";
+    }
+    long totalBytes = writes.getSizeBytes();
     int rangeCheckCount = 0;
     long rangeCheckBytes = 0;
-    for (Condition condition : commit.conditions()) {
+    for (int i = 0; i < commit.conditions().size(); i++) {
+      Condition condition = commit.conditions().get(i);
       String problem = Limits.checkOperation(condition);
       if (problem != null) {
         return problem;
@@ -89,11 +92,35 @@ final class RequestChecks {
         writes.size() + conditionCount, totalBytes - Math.min(rangeCheckBytes, writtenKeyBytes));
   }
 
+  /** Sorts {@code values}. */
+  private static boolean hasRepeatedElement(int[] values) {
+    Arrays.sort(values);
+    for (int i = 1; i < values.length; i++) {
+      if (values[i] == values[i - 1]) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a key has several {@code writes} that the client could have merged. */
+  private static boolean hasRepeatedKey(WriteList writes, WriteCursor cursor) {
+    Set<Key> unmergedKeys = AddRanges.findUnmergedKeys(writes, cursor);
+    Set<Key> keys = new HashSet<>();
+    for (cursor.reset(writes); cursor.next(); ) {
+      Key key = cursor.toKey();
+      if (!keys.add(key) && !unmergedKeys.contains(key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The commit that it leads to checks the sizes. */
   static @Nullable String checkExecute(TxnRequest.Execute execute) {
-    for (var operation : execute.operations()) {
-      if (operation.key().equals(execute.idempotencyKey())) {
-        return "an operation names the idempotency key " + operation.key();
+    for (int i = 0; i < execute.operations().size(); i++) {
+      if (execute.operations().get(i).key().equals(execute.idempotencyKey())) {
+        return "an operation names the idempotency key " + execute.idempotencyKey();
       }
     }
     return execute.begin().readOnly()

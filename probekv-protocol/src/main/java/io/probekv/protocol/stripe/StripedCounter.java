@@ -137,6 +137,10 @@ public record StripedCounter(long baseValue, int stripeCount, EpochSums epochSum
 
   /** Returns whether {@code add} may apply to any one stripe. */
   public static boolean canAddToStripe(Write.Add add) {
-    return add.floor() == Write.NO_FLOOR && add.delta() >= 0 && canAddToBase(add);
+    return canAddToStripe(add.delta(), add.floor());
+  }
+
+  public static boolean canAddToStripe(long delta, long floor) {
+    return floor == Write.NO_FLOOR && delta >= 0 && isValidDelta(delta);
   }
 }

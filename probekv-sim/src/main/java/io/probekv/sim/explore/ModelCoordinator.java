@@ -2,7 +2,9 @@ package io.probekv.sim.explore;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.probekv.core.deadlock.CoordinatorDetector;
+import io.probekv.core.deadlock.PendingWait;
 import io.probekv.core.deadlock.TrackedTransaction;
+import io.probekv.core.deadlock.WaitList;
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.DetectorMessage;
@@ -18,6 +20,7 @@ final class ModelCoordinator extends Component
     implements CoordinatorDetector.Host<TrackedTransaction> {
   private final Scenario scenario;
   private final int index;
+  private final WaitList<PendingWait> calls = new WaitList<>();
   private final TrackedTransaction transaction;
   private final CoordinatorDetector<TrackedTransaction> detector;
   private final Map<Integer, Integer> pendingKeyIndexesByWaitId = new TreeMap<>();
@@ -32,7 +35,8 @@ final class ModelCoordinator extends Component
     this.scenario = scenario;
     this.index = index;
     transaction =
-        new TrackedTransaction(new TxnId(getServerId(), 0, getServerId(), 1), getServerId(), "");
+        new TrackedTransaction(
+            new TxnId(getServerId(), 0, getServerId(), 1), getServerId(), "", calls);
     detector = new CoordinatorDetector<>(this, new FixedRouter(), this);
   }
 
@@ -57,7 +61,11 @@ final class ModelCoordinator extends Component
       startNextStep();
     } else if (!hasEnded && input instanceof Input.Granted granted) {
       pendingKeyIndexesByWaitId.remove(granted.waitId());
-      detector.onWaitEnded(transaction, granted.waitId(), granted.blocksOthers());
+      PendingWait call = calls.findWait(granted.waitId());
+      if (call != null) {
+        calls.removeWait(call);
+      }
+      detector.onWaitEnded(transaction, granted.blocksOthers());
       if (pendingKeyIndexesByWaitId.isEmpty()) {
         startNextStep();
       }
@@ -102,6 +110,7 @@ final class ModelCoordinator extends Component
       int shardId = scenario.getShardId(request.keyIndex());
       contactedShardIds.add(shardId);
       pendingKeyIndexesByWaitId.put(++lastWaitId, request.keyIndex());
+      calls.addWait(new PendingWait(lastWaitId, shardId, /* isLockWait= */ true));
       sendInput(
           shardId,
           new Input.Acquire(
@@ -109,7 +118,7 @@ final class ModelCoordinator extends Component
               lastWaitId,
               request,
               nextStepIndex == 0,
-              detector.onWaitStarted(transaction, lastWaitId, shardId)));
+              detector.createAttachment(transaction)));
     }
     nextStepIndex++;
   }
@@ -117,6 +126,7 @@ final class ModelCoordinator extends Component
   private void endTransaction() {
     hasEnded = true;
     pendingKeyIndexesByWaitId.clear();
+    calls.clear();
     detector.onTransactionEnded(transaction);
     contactedShardIds.forEach(
         shardId -> sendInput(shardId, new Input.Release(transaction.getTxnId())));

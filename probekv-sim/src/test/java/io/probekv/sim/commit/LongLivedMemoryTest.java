@@ -55,7 +55,7 @@ final class LongLivedMemoryTest extends TwoShardFixture {
           new StripeMessage.StripeHint(0, key, 2, StripeMessage.StripeHint.Cause.NOTICE));
     }
 
-    long hintCount = keys.stream().map(Write.Delete::new).filter(hints::needsAllStripes).count();
+    long hintCount = keys.stream().filter(hints::hasHint).count();
     assertThat(hintCount * 384).isBetween(1L, loop.getMemory().getLimitBytes() / 8);
   }
 }

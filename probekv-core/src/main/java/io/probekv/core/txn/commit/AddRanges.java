@@ -4,6 +4,8 @@ import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteBuffer;
+import io.probekv.protocol.WriteCursor;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import java.util.HashSet;
@@ -19,12 +21,12 @@ public final class AddRanges {
   private AddRanges() {}
 
   /** Returns the keys that have several {@code writes} because their deltas have no int64 sum. */
-  public static Set<Key> findUnmergedKeys(List<Write> writes) {
+  public static Set<Key> findUnmergedKeys(WriteList writes, WriteCursor cursor) {
     Set<Key> candidates = Set.of();
-    for (int i = 0; i < writes.size(); i++) {
-      if (writes.get(i) instanceof Write.Add add && Write.Add.isLarge(add.delta())) {
+    for (cursor.reset(writes); cursor.next(); ) {
+      if (cursor.isAdd() && Write.Add.isLarge(cursor.getDelta())) {
         candidates = candidates.isEmpty() ? new HashSet<>() : candidates;
-        candidates.add(add.key());
+        candidates.add(cursor.toKey());
       }
     }
     if (candidates.isEmpty()) {
@@ -65,8 +67,11 @@ public final class AddRanges {
    * fail. A condition would make the add's lock exclusive.
    */
   static List<Condition> omitSmallRangeChecks(TxnRequest.Commit commit) {
-    if (commit.conditions().isEmpty()
-        || commit.conditions().stream().noneMatch(AddRanges::isSmallRangeCheck)) {
+    boolean hasSmallRangeCheck = false;
+    for (int i = 0; i < commit.conditions().size(); i++) {
+      hasSmallRangeCheck |= isSmallRangeCheck(commit.conditions().get(i));
+    }
+    if (!hasSmallRangeCheck) {
       return commit.conditions();
     }
     Set<Key> addedKeys =

@@ -1,13 +1,17 @@
 package io.probekv.core.txn.commit;
 
 import io.probekv.core.stripe.GatheredCounter;
+import io.probekv.core.stripe.StripeHints;
 import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
-import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.WriteCursor;
+import io.probekv.protocol.WriteList;
+import io.probekv.protocol.peer.LogicalWrites;
+import io.probekv.protocol.stripe.StripedCounter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,57 +26,75 @@ import org.jspecify.annotations.Nullable;
 final class CommitPlanner {
   private CommitPlanner() {}
 
-  /** Returns the keys that must be locked and read with all their stripes before {@code commit}. */
-  static List<Key> listKeysToGather(Transaction transaction, TxnRequest.Commit commit) {
+  /**
+   * Returns the keys that must be locked and read with all their stripes before the next attempt.
+   */
+  static List<Key> listKeysToGather(CommitSequence sequence) {
+    StripeHints hints = sequence.transaction.getContext().stripeHints();
     List<Key> keys = List.of();
-    int writeCount = commit.writes().size();
-    for (int i = 0; i < writeCount + commit.conditions().size(); i++) {
-      var operation =
-          i < writeCount ? commit.writes().get(i) : commit.conditions().get(i - writeCount);
-      if (transaction.getContext().stripeHints().needsAllStripes(operation)
-          && !transaction.getLocks().getGatheredCounters().containsKey(operation.key())) {
-        keys = keys.isEmpty() ? new ArrayList<>() : keys;
-        keys.add(operation.key());
+    for (WriteCursor cursor = sequence.cursor.reset(sequence.request.writes()); cursor.next(); ) {
+      if (!(cursor.isAdd() && StripedCounter.isValidDelta(cursor.getDelta()))
+          && hints.hasHint(cursor)) {
+        keys = addUnlessGathered(sequence.transaction, keys, cursor.toKey());
+      }
+    }
+    List<Condition> conditions = sequence.request.conditions();
+    for (int i = 0; i < conditions.size(); i++) {
+      if (hints.hasHint(conditions.get(i).key())) {
+        keys = addUnlessGathered(sequence.transaction, keys, conditions.get(i).key());
       }
     }
     return keys;
   }
 
+  private static List<Key> addUnlessGathered(Transaction transaction, List<Key> keys, Key key) {
+    if (transaction.getLocks().getGatheredCounters().containsKey(key)) {
+      return keys;
+    }
+    List<Key> extended = keys.isEmpty() ? new ArrayList<>() : keys;
+    extended.add(key);
+    return extended;
+  }
+
   static CoordinatorOperation planAttempt(CommitSequence sequence) {
     Transaction transaction = sequence.transaction;
-    long requestId = sequence.requestId;
-    TxnRequest.Commit commit = sequence.request;
-    List<Write> writes = commit.writes();
-    List<Condition> conditions = commit.conditions();
-    if (!transaction.getLocks().getGatheredCounters().isEmpty()) {
-      String violation = findViolation(transaction.getLocks().getGatheredCounters(), commit);
+    WriteList writes = sequence.request.writes();
+    List<Condition> conditions = sequence.request.conditions();
+    LogicalWrites logicalWrites = LogicalWrites.UNCHANGED;
+    Map<Key, GatheredCounter> counters = transaction.getLocks().getGatheredCounters();
+    if (!counters.isEmpty()) {
+      List<Write> clientWrites = List.copyOf(writes);
+      String violation = findViolation(counters, conditions, clientWrites);
       if (violation != null) {
         return new ReadOnlyCommit(
             transaction,
-            requestId,
+            sequence.requestId,
             transaction.createFailure(ErrorCode.CONDITION_FAILED, violation));
       }
-      writes = expandWrites(transaction.getLocks().getGatheredCounters(), writes);
+      List<Write> expandedWrites = expandWrites(counters, clientWrites);
+      writes = WriteList.copyOf(expandedWrites);
+      logicalWrites = LogicalWrites.compareWrites(clientWrites, expandedWrites);
       conditions =
-          conditions.stream()
-              .filter(
-                  condition ->
-                      !transaction.getLocks().getGatheredCounters().containsKey(condition.key()))
-              .toList();
+          conditions.stream().filter(condition -> !counters.containsKey(condition.key())).toList();
     }
-    return writes.isEmpty() && conditions.isEmpty()
-        ? new ReadOnlyCommit(transaction, requestId, CoordinatorOperation.OK)
-        : new WriteCommit(
-            sequence,
-            transaction.getSession().isInternal()
-                ? writes
-                : transaction.getContext().stripeHints().routeAdds(writes, sequence.getBaseKeys()),
-            conditions);
+    if (writes.isEmpty() && conditions.isEmpty()) {
+      return new ReadOnlyCommit(transaction, sequence.requestId, CoordinatorOperation.OK);
+    }
+    if (transaction.getSession().isInternal()) {
+      logicalWrites = LogicalWrites.compareWrites(List.of(), writes);
+    } else {
+      writes =
+          transaction
+              .getContext()
+              .stripeHints()
+              .routeAdds(writes, sequence.getBaseKeys(), sequence.cursor);
+    }
+    return new WriteCommit(sequence, writes, conditions, logicalWrites);
   }
 
   private static @Nullable String findViolation(
-      Map<Key, GatheredCounter> counters, TxnRequest.Commit commit) {
-    return Stream.concat(commit.conditions().stream(), commit.writes().stream())
+      Map<Key, GatheredCounter> counters, List<Condition> conditions, List<Write> writes) {
+    return Stream.concat(conditions.stream(), writes.stream())
         .map(
             operation -> {
               GatheredCounter counter = counters.get(operation.key());

@@ -8,9 +8,11 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.RequestException;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.peer.LogicalWrites;
 import io.probekv.protocol.peer.Vote;
 import java.util.HashSet;
 import java.util.List;
@@ -48,6 +50,9 @@ public final class CommitSequence {
   /** The timestamp after which shards refuse its prepares, or 0. */
   final long deadlineTimestamp;
 
+  /** Serves every pass over the writes. */
+  final WriteCursor cursor;
+
   /** The counters whose stripes have refused an add of this commit. */
   private Set<Key> baseKeys = Set.of();
 
@@ -55,7 +60,12 @@ public final class CommitSequence {
   private boolean isRepeated;
 
   public CommitSequence(
-      Transaction transaction, long requestId, TxnRequest.Commit request, long deadlineTimestamp) {
+      Transaction transaction,
+      long requestId,
+      TxnRequest.Commit request,
+      long deadlineTimestamp,
+      WriteCursor cursor) {
+    this.cursor = cursor;
     this.transaction = transaction;
     this.requestId = requestId;
     this.request = request;
@@ -77,7 +87,7 @@ public final class CommitSequence {
   }
 
   private void mergeAddsAndAttempt() {
-    Set<Key> unmergedKeys = AddRanges.findUnmergedKeys(request.writes());
+    Set<Key> unmergedKeys = AddRanges.findUnmergedKeys(request.writes(), cursor);
     if (!unmergedKeys.isEmpty()) {
       List<Key> keys = unmergedKeys.stream().sorted().toList();
       lockKeys(keys, LockMode.EXCLUSIVE, values -> mergeWrites(keys, (TxnReply.Values) values));
@@ -162,9 +172,7 @@ public final class CommitSequence {
   /** Locks {@code keys} and the counters whose whole value the commit needs, and plans it. */
   private void lockKeysAndAttempt(List<Key> keys) {
     List<Key> counters =
-        transaction.getSession().isInternal()
-            ? List.of()
-            : CommitPlanner.listKeysToGather(transaction, request);
+        transaction.getSession().isInternal() ? List.of() : CommitPlanner.listKeysToGather(this);
     if (keys.isEmpty() && counters.isEmpty()) {
       CommitPlanner.planAttempt(this).start(null);
       return;
@@ -189,7 +197,8 @@ public final class CommitSequence {
       onValues.accept(new TxnReply.Values(List.of(), 0));
       return;
     }
-    WriteCommit expectedAttempt = new WriteCommit(this, request.writes(), request.conditions());
+    WriteCommit expectedAttempt =
+        new WriteCommit(this, request.writes(), request.conditions(), LogicalWrites.UNCHANGED);
     new LockingRead(
             transaction,
             requestId,

@@ -1,13 +1,14 @@
 package io.probekv.core.txn.commit;
 
 import io.probekv.core.txn.lifecycle.Transaction;
+import io.probekv.core.txn.state.LockTokens;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /**
  * A {@code CONDITION_FAILED} that waits to be reported. It is serialized at the timestamp of one
@@ -39,24 +40,20 @@ final class Decline {
   /**
    * Returns the calls for the shards that served reads and prepared before the decline's timestamp.
    */
-  List<ShardMessage.ConfirmLocks> createConfirmations(Int2LongMap prepareTimestamps) {
+  List<ShardMessage.ConfirmLocks> createConfirmations(IntToLongFunction getPrepareTimestamp) {
     List<ShardMessage.ConfirmLocks> calls = new ArrayList<>(0);
-    transaction
-        .getLocks()
-        .getTokens()
-        .forEach(
-            (readShardId, lockToken) -> {
-              if (prepareTimestamps.getOrDefault((int) readShardId, Long.MAX_VALUE)
-                  < vote.timestamp()) {
-                calls.add(
-                    new ShardMessage.ConfirmLocks(
-                        readShardId,
-                        transaction.getTxnId(),
-                        transaction.allocateWaitId(),
-                        lockToken,
-                        vote.timestamp()));
-              }
-            });
+    LockTokens tokens = transaction.getLocks().getTokens();
+    for (int i = 0; i < tokens.size(); i++) {
+      if (getPrepareTimestamp.applyAsLong(tokens.getShardId(i)) < vote.timestamp()) {
+        calls.add(
+            new ShardMessage.ConfirmLocks(
+                tokens.getShardId(i),
+                transaction.getTxnId(),
+                transaction.allocateWaitId(),
+                tokens.getToken(i),
+                vote.timestamp()));
+      }
+    }
     return calls;
   }
 
@@ -64,7 +61,7 @@ final class Decline {
   Reply.Failure createFailure() {
     boolean hasReadOtherShard =
         transaction.getLocks().getTokens().size()
-            > (transaction.getLocks().getTokens().containsKey(shardId) ? 1 : 0);
+            > (transaction.getLocks().getTokens().containsShard(shardId) ? 1 : 0);
     return transaction.getLocks().mayHaveReadAheadOfClock() && hasReadOtherShard
         ? transaction.createFailure(
             ErrorCode.ABORTED,

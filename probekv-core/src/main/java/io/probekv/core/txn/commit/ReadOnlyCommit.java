@@ -2,6 +2,7 @@ package io.probekv.core.txn.commit;
 
 import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.lifecycle.Transaction;
+import io.probekv.core.txn.state.LockTokens;
 import io.probekv.core.txn.state.ShardCall;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.Reply;
@@ -24,21 +25,20 @@ final class ReadOnlyCommit extends CoordinatorOperation {
 
   @Override
   public void run() {
-    if (locks.getTokens().isEmpty()) {
+    LockTokens tokens = locks.getTokens();
+    if (tokens.isEmpty()) {
       onRoundCompleted();
     }
-    locks
-        .getTokens()
-        .forEach(
-            (shardId, lockToken) -> {
-              TxnId txnId = transaction.getTxnId();
-              int waitId = transaction.allocateWaitId();
-              sendCall(
-                  locks.mayHaveReadAheadOfClock()
-                      ? new ShardMessage.AwaitDependencies(shardId, txnId, waitId, lockToken)
-                      : new ShardMessage.ConfirmLocks(
-                          shardId, txnId, waitId, lockToken, context.clock().nextTimestamp()));
-            });
+    for (int i = 0; i < tokens.size(); i++) {
+      int shardId = tokens.getShardId(i);
+      TxnId txnId = transaction.getTxnId();
+      int waitId = transaction.allocateWaitId();
+      sendCall(
+          locks.mayHaveReadAheadOfClock()
+              ? new ShardMessage.AwaitDependencies(shardId, txnId, waitId, tokens.getToken(i))
+              : new ShardMessage.ConfirmLocks(
+                  shardId, txnId, waitId, tokens.getToken(i), context.clock().nextTimestamp()));
+    }
   }
 
   @Override

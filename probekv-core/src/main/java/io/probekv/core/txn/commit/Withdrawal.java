@@ -37,7 +37,7 @@ final class Withdrawal extends CoordinatorOperation {
 
   @Override
   public void run() {
-    for (int shardId : attempt.getParticipants()) {
+    for (int shardId : attempt.getParticipants().getShardIds()) {
       if (shardId != refusingShardId) {
         sendCall(
             new ShardMessage.Withdraw(
@@ -67,7 +67,7 @@ final class Withdrawal extends CoordinatorOperation {
             refusingShardId,
             transaction.getTxnId(),
             waitId,
-            startLockWait(waitId, refusingShardId, isSubjectToAdmission()),
+            createLockOptions(isSubjectToAdmission()),
             LockMode.ADD,
             false,
             List.of(add.key()),

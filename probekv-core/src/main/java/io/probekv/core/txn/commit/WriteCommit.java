@@ -11,18 +11,15 @@ import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.WriteList;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.FeedMessage;
 import io.probekv.protocol.peer.LockIntent;
 import io.probekv.protocol.peer.LogicalWrites;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,17 +36,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
   private final CommitSequence sequence;
-  private final List<Write> writes;
+  private final WriteList writes;
   private final List<Condition> conditions;
   private final LogicalWrites logicalWrites;
-  private final Int2ObjectOpenHashMap<List<Write>> writesByShard = new Int2ObjectOpenHashMap<>(4);
-  private final Int2ObjectOpenHashMap<List<Condition>> conditionsByShard =
-      new Int2ObjectOpenHashMap<>(0);
-  private int[] participants = {};
-  private @Nullable ClusterMap participantMap;
 
-  /** The {@link Vote.Prepared} timestamps of the shards that served reads. */
-  private final Int2LongOpenHashMap readShardTimestamps;
+  /** Null until the attempt runs. */
+  private @Nullable Participants participants;
 
   private @Nullable Decline decline;
   private boolean hasSentConfirmations;
@@ -64,7 +56,11 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
   private boolean isWithdrawn;
 
   /** {@code writes} and {@code conditions} are the physical form of the client's request. */
-  WriteCommit(CommitSequence sequence, List<Write> writes, List<Condition> conditions) {
+  WriteCommit(
+      CommitSequence sequence,
+      WriteList writes,
+      List<Condition> conditions,
+      LogicalWrites logicalWrites) {
     super(
         sequence.transaction,
         sequence.requestId,
@@ -72,18 +68,15 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
     this.sequence = sequence;
     this.writes = writes;
     this.conditions = conditions;
-    logicalWrites =
-        LogicalWrites.compareWrites(
-            transaction.getSession().isInternal() ? List.of() : sequence.request.writes(), writes);
-    readShardTimestamps = new Int2LongOpenHashMap(locks.getTokens().size());
+    this.logicalWrites = logicalWrites;
   }
 
   WriteCommit createRepetition() {
-    return new WriteCommit(sequence, writes, conditions);
+    return new WriteCommit(sequence, writes, conditions, logicalWrites);
   }
 
-  int[] getParticipants() {
-    return participants;
+  Participants getParticipants() {
+    return Objects.requireNonNull(participants);
   }
 
   long getStartTimestamp() {
@@ -114,7 +107,7 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
       Write.Add add = write.asAdd();
       if (add != null) {
         intents.put(key, new LockIntent(key, LockMode.ADD, add.delta(), add.floor()));
-      } else if (!locks.coversWrites(List.of(write))) {
+      } else if (!locks.coversPut(write.key())) {
         intents.put(key, new LockIntent(key, LockMode.EXCLUSIVE));
       }
     }
@@ -131,30 +124,19 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
 
   @Override
   public void run() {
-    ClusterMap map = context.router().getClusterMap();
-    participantMap = map;
-    locks
-        .getTokens()
-        .keySet()
-        .forEach((int shardId) -> writesByShard.put(shardId, new ArrayList<>(2)));
-    for (Write write : writes) {
-      writesByShard
-          .computeIfAbsent(
-              map.findShard(write.key().getSlot()).id(), (int unused) -> new ArrayList<>(2))
-          .add(write);
-    }
-    for (Condition condition : conditions) {
-      int shardId = map.findShard(condition.key().getSlot()).id();
-      writesByShard.computeIfAbsent(shardId, (int unused) -> new ArrayList<>(0));
-      conditionsByShard.computeIfAbsent(shardId, (int unused) -> new ArrayList<>(1)).add(condition);
-    }
-    participants = writesByShard.keySet().toIntArray();
+    participants =
+        new Participants(
+            context.router().getClusterMap(),
+            locks.getTokens(),
+            writes,
+            conditions,
+            sequence.cursor);
     checkProgress();
   }
 
   @Override
   public void checkProgress() {
-    if (startTimestamp == 0 && checkParticipants()) {
+    if (startTimestamp == 0 && participants != null && checkParticipants()) {
       sendPrepares();
     }
   }
@@ -195,9 +177,7 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
   private void recordVote(int shardId, Vote vote) {
     if (vote instanceof Vote.Prepared prepared) {
       maxPrepareTimestamp = Math.max(maxPrepareTimestamp, prepared.timestamp());
-      if (locks.getTokens().containsKey(shardId)) {
-        readShardTimestamps.put(shardId, prepared.timestamp());
-      }
+      getParticipants().recordPrepareTimestamp(shardId, prepared.timestamp());
     } else if (vote instanceof Vote.Committed committed) {
       reportCommit(committed.commitTimestamp());
     } else if (vote instanceof Vote.Forgotten) {
@@ -220,7 +200,7 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
     isWithdrawn = true;
     if (decline != null) {
       // The shard has kept its read locks, which the decline must confirm.
-      readShardTimestamps.put(shardId, 0);
+      getParticipants().recordPrepareTimestamp(shardId, 0);
     } else if (transaction.getSession().isInternal()) {
       reportAbort(transaction.createFailure(ErrorCode.ABORTED, "the counter is in use or changed"));
     } else {
@@ -247,7 +227,7 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
     }
     if (!hasSentConfirmations) {
       hasSentConfirmations = true;
-      pending.createConfirmations(readShardTimestamps).forEach(this::sendCall);
+      pending.createConfirmations(getParticipants()::getPrepareTimestamp).forEach(this::sendCall);
     }
     if (!hasUnvalidatedReads()) {
       reportAbort(pending.createFailure());
@@ -256,7 +236,7 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
 
   private boolean hasUnvalidatedReads() {
     return transaction.getCalls().stream()
-        .anyMatch(call -> locks.getTokens().containsKey(call.getShardId()));
+        .anyMatch(call -> locks.getTokens().containsShard(call.getShardId()));
   }
 
   private String describeForgottenOutcome() {
@@ -285,7 +265,8 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
    * others in doubt.
    */
   private boolean checkParticipants() {
-    for (int shardId : participants) {
+    int[] shardIds = getParticipants().getShardIds();
+    for (int shardId : shardIds) {
       ShardLinks.Link link = context.links().getLink(shardId);
       if (link.isDiskFull()) {
         transaction.abort(
@@ -308,45 +289,43 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
       }
     }
     if (!context.links().isClockCurrent()) {
-      context.links().getLink(participants[0]).findLeader();
+      context.links().getLink(shardIds[0]).findLeader();
       return false;
     }
     return true;
   }
 
   private void sendPrepares() {
+    Participants shards = getParticipants();
     startTimestamp = context.clock().nextTimestamp();
     transaction.markPreparesSent(this);
     // After a split, a locked key's write may go to a shard that granted no lock.
     boolean holdsAllLocks =
-        conditions.isEmpty()
-            && !sequence.isRepeated()
-            && participants.length == locks.getTokens().size()
-            && locks.coversWrites(writes);
-    int addCount = countAdds(writes);
+        conditions.isEmpty() && !sequence.isRepeated() && shards.size() == locks.getTokens().size();
+    int addCount = 0;
+    for (WriteCursor cursor = sequence.cursor.reset(writes); cursor.next(); ) {
+      addCount += cursor.locksAsAdd() ? 1 : 0;
+      holdsAllLocks = holdsAllLocks && addCount == 0 && locks.coversPut(cursor);
+    }
     boolean isFirst = isSubjectToAdmission();
     long expiryTimestamp = transaction.getOptions().expiryTimestamp();
-    for (int shardId : participants) {
-      int waitId = transaction.allocateWaitId();
+    for (int index = 0; index < shards.size(); index++) {
+      int shardId = shards.getShardIds()[index];
       int maxAddWaitMs =
-          mayHoldAddWhileWaiting(shardId, addCount) ? sequence.getMaxAddWaitMs(addCount) : 0;
-      ShardMessage.LockOptions options =
-          maxAddWaitMs > 0
-              ? createLockOptions(isFirst, null)
-              : startLockWait(waitId, shardId, isFirst);
+          mayHoldAddWhileWaiting(index, addCount) ? sequence.getMaxAddWaitMs(addCount) : 0;
       ShardMessage.Prepare prepare =
           new ShardMessage.Prepare(
               shardId,
               transaction.getTxnId(),
-              waitId,
-              options,
+              transaction.allocateWaitId(),
+              maxAddWaitMs > 0 ? createLockOptions(isFirst, null) : createLockOptions(isFirst),
               startTimestamp,
-              locks.getTokens().get(shardId),
+              locks.getTokens().findToken(shardId),
               holdsAllLocks,
               maxAddWaitMs,
-              participants,
-              WriteList.copyOf(writesByShard.get(shardId)),
-              conditionsByShard.getOrDefault(shardId, List.of()),
+              shards.getShardIds(),
+              shards.getWrites(index),
+              shards.getConditions(index),
               getLogicalWrites(shardId),
               expiryTimestamp != 0 ? expiryTimestamp : sequence.deadlineTimestamp,
               sequence.omitsRangeChecks(),
@@ -360,18 +339,19 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
   }
 
   /** A prepare whose only lock is the commit's only add holds no add while it waits. */
-  private boolean mayHoldAddWhileWaiting(int shardId, int addCount) {
-    List<Write> shardWrites = writesByShard.get(shardId);
+  private boolean mayHoldAddWhileWaiting(int participantIndex, int addCount) {
+    WriteList shardWrites = getParticipants().getWrites(participantIndex);
     return addCount > 1
         || (addCount == 1
             && (shardWrites.size() != 1
-                || shardWrites.get(0).asAdd() == null
-                || conditionsByShard.containsKey(shardId)));
+                || !sequence.cursor.moveTo(shardWrites, 0).locksAsAdd()
+                || !getParticipants().getConditions(participantIndex).isEmpty()));
   }
 
   @Override
   public void resendWrites(int serverId, int shardId) {
-    if (writesByShard.containsKey(shardId)) {
+    int index = getParticipants().findIndex(shardId);
+    if (index >= 0) {
       context
           .loop()
           .send(
@@ -380,7 +360,7 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
                   shardId,
                   transaction.getTxnId(),
                   startTimestamp,
-                  writesByShard.get(shardId),
+                  getParticipants().getWrites(index),
                   getLogicalWrites(shardId)));
     }
   }
@@ -393,16 +373,9 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
 
   /** Prefers the key's own shard, which alone knows when its TTL started. */
   private int findRecordingShard(Write write) {
-    int shardId = Objects.requireNonNull(participantMap).findShard(write.key().getSlot()).id();
-    return writesByShard.containsKey(shardId) ? shardId : participants[0];
-  }
-
-  private static int countAdds(List<Write> writes) {
-    int count = 0;
-    for (int i = 0; i < writes.size(); i++) {
-      count += writes.get(i).asAdd() == null ? 0 : 1;
-    }
-    return count;
+    Participants shards = getParticipants();
+    int shardId = shards.findShardId(write.key());
+    return shards.findIndex(shardId) >= 0 ? shardId : shards.getShardIds()[0];
   }
 
   private void reportCommit(long commitTimestamp) {
@@ -414,8 +387,8 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
   /** A single participant decides by itself, unless it has kept locks for another attempt. */
   @Override
   public void sendDecision(long commitTimestamp) {
-    if (participants.length > 1 || isWithdrawn) {
-      for (int shardId : participants) {
+    if (getParticipants().size() > 1 || isWithdrawn) {
+      for (int shardId : getParticipants().getShardIds()) {
         context.sendToLeader(
             new ShardMessage.Decide(
                 shardId, transaction.getTxnId(), startTimestamp, commitTimestamp));

@@ -22,52 +22,40 @@ public final class ClientQuota {
   private long heldBytes;
   private int pinCount;
 
-  /** One transaction's part. */
-  public final class Use {
-    private long bytes;
-    private int pins;
-    private boolean isReleased;
-
-    Use() {
-      openCount++;
-    }
-
-    void setBytes(long byteCount) {
-      heldBytes += byteCount - bytes;
-      bytes = byteCount;
-    }
-
-    /** Counts a scan, and returns why the connection may not have it, or null. */
-    public @Nullable String addScan(boolean isWide) {
-      int addedPins = Math.max(0, (isWide ? PINS_PER_WIDE_SCAN : 1) - pins);
-      if (addedPins > 0 && pinCount + addedPins > MAX_PIN_COUNT) {
-        return "this connection has too many open scans: the limit is "
-            + MAX_PIN_COUNT
-            + " within a hash tag, or "
-            + MAX_PIN_COUNT / PINS_PER_WIDE_SCAN
-            + " of every shard";
-      }
-      pins += addedPins;
-      pinCount += addedPins;
-      return null;
-    }
-
-    public int getConnectionPinCount() {
-      return pinCount;
-    }
-
-    void release() {
-      if (!isReleased) {
-        isReleased = true;
-        openCount--;
-        pinCount -= pins;
-        setBytes(0);
-      }
-    }
+  void recordBegin() {
+    openCount++;
   }
 
-  Use beginUse() {
-    return new Use();
+  /** Records the end of a transaction that had {@code endedPinCount} pins. */
+  void recordEnd(int endedPinCount) {
+    openCount--;
+    pinCount -= endedPinCount;
+  }
+
+  void addHeldBytes(long delta) {
+    heldBytes += delta;
+  }
+
+  public int getPinCount() {
+    return pinCount;
+  }
+
+  /** Returns the pins that count for a transaction with a scan. */
+  static int estimatePinCount(boolean isWide) {
+    return isWide ? PINS_PER_WIDE_SCAN : 1;
+  }
+
+  /** Counts {@code addedCount} pins, or returns why the connection may not have them. */
+  @Nullable String addPins(int addedCount) {
+    if (addedCount > 0 && pinCount + addedCount > MAX_PIN_COUNT) {
+      return "this connection has too many open scans: the limit is "
+          + MAX_PIN_COUNT
+          + " within a hash tag, or "
+          + MAX_PIN_COUNT / PINS_PER_WIDE_SCAN
+          + " of every shard";
+    }
+    pinCount += addedCount;
+    return null;
   }
 
   /**

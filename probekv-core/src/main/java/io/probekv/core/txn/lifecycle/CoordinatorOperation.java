@@ -32,12 +32,16 @@ public abstract class CoordinatorOperation extends PendingRequest {
     this.locks = transaction.getLocks();
   }
 
+  public final Transaction getTransaction() {
+    return transaction;
+  }
+
   /** Runs the operation, or aborts its transaction if the request has a {@code problem}. */
   public final void start(@Nullable String problem) {
-    transaction.addRequest(this);
+    boolean mayRun = transaction.addRequest(this);
     if (problem != null) {
       transaction.abort(ErrorCode.ERR, problem);
-    } else if (transaction.tryChargeMemory(this, getCostBytes())) {
+    } else if (transaction.tryChargeMemory(this, getCostBytes()) && mayRun) {
       transaction.runWhenAdmitted(this);
     }
   }
@@ -61,6 +65,7 @@ public abstract class CoordinatorOperation extends PendingRequest {
     return startCall(message, 0, false);
   }
 
+  /** Sends a call whose waits for locks the deadlock detector follows. */
   protected final ShardCall sendLockingCall(ShardMessage.Call message) {
     return startCall(message, 0, true);
   }
@@ -77,9 +82,9 @@ public abstract class CoordinatorOperation extends PendingRequest {
     return locks.getTokens().isEmpty() && !transaction.getSession().isInternal();
   }
 
-  /** Tells the deadlock detector of a call that takes locks, and returns how the call waits. */
-  protected final ShardMessage.LockOptions startLockWait(int waitId, int shardId, boolean first) {
-    return createLockOptions(first, context.detector().onWaitStarted(transaction, waitId, shardId));
+  /** Returns how a call of {@link #sendLockingCall} waits. */
+  protected final ShardMessage.LockOptions createLockOptions(boolean first) {
+    return createLockOptions(first, context.detector().createAttachment(transaction));
   }
 
   protected final ShardMessage.LockOptions createLockOptions(
@@ -109,10 +114,10 @@ public abstract class CoordinatorOperation extends PendingRequest {
             this,
             message,
             fixedServerId,
-            takesLocks ? transaction : null,
+            takesLocks,
             transaction.getOptions().idempotent());
     pendingCallCount++;
-    transaction.addCall(call);
+    transaction.getCalls().addWait(call);
     call.sendMessage();
     return call;
   }

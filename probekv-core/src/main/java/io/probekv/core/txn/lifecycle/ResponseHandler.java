@@ -57,7 +57,7 @@ public final class ResponseHandler {
     if (transaction == null) {
       return;
     }
-    ShardCall call = transaction.findCall(response.waitId());
+    ShardCall call = transaction.getCalls().findWait(response.waitId());
     if (call == null) {
       if (response instanceof CoordinatorMessage.Rejected rejected
           && context.detector().hasAnnouncedIntents(transaction, rejected.waitId())) {
@@ -69,11 +69,11 @@ public final class ResponseHandler {
       call.followRedirect(senderId, redirect.leaderId());
       return;
     }
-    transaction.removeCall(call);
+    transaction.getCalls().removeWait(call);
     call.recordAnswer();
     if (response instanceof CoordinatorMessage.LockResponse lockResponse) {
       call.recordDelay(senderId, lockResponse.queueingDelayMicros());
-      context.detector().onWaitEnded(transaction, call.getWaitId(), lockResponse.blocksOthers());
+      context.detector().onWaitEnded(transaction, lockResponse.blocksOthers());
     }
     if (response instanceof CoordinatorMessage.Rejected rejected
         && !call.getRequest().handlesRejection(rejected)) {
@@ -85,7 +85,7 @@ public final class ResponseHandler {
 
   /** Returns whether the call {@code waitId} is still unanswered. */
   private boolean recordQueuedCall(Transaction transaction, int senderId, int waitId) {
-    ShardCall call = transaction.findCall(waitId);
+    ShardCall call = transaction.getCalls().findWait(waitId);
     if (call != null) {
       call.recordQueued(senderId);
       transaction.getSession().recordLockWait();

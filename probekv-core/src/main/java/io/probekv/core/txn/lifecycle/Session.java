@@ -109,7 +109,7 @@ public abstract class Session implements ReplySink {
     return origin;
   }
 
-  ClientQuota getQuota() {
+  public final ClientQuota getQuota() {
     return quota;
   }
 

@@ -1,11 +1,13 @@
 package io.probekv.core.txn.lifecycle;
 
 import io.probekv.core.deadlock.TrackedTransaction;
+import io.probekv.core.deadlock.WaitList;
 import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.txn.context.CoordinatorContext;
 import io.probekv.core.txn.state.CommitAttempt;
 import io.probekv.core.txn.state.HeldLocks;
 import io.probekv.core.txn.state.PendingRequest;
+import io.probekv.core.txn.state.RequestQueue;
 import io.probekv.core.txn.state.ShardCall;
 import io.probekv.core.txn.state.Snapshot;
 import io.probekv.core.txn.state.WaitChain;
@@ -14,13 +16,10 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.AttemptIdentity;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.peer.LockIntent;
 import io.probekv.protocol.peer.ShardMessage;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,17 +47,20 @@ public final class Transaction extends TrackedTransaction {
   private final Session session;
   private final TxnOptions options;
   private final HeldLocks locks = new HeldLocks();
-  private final ClientQuota.Use quotaUse;
+
   private final long startMicros;
   private final MemoryCharge charge;
   private long requestBytes;
-  private final List<PendingRequest> requests = new ArrayList<>(1);
+  private final RequestQueue requests = new RequestQueue();
 
-  /** The requests that wait for room in {@link #requests}. */
-  private final ArrayDeque<PendingRequest> queuedRequests = new ArrayDeque<>(0);
+  /** The requests that wait for room in {@link #requests}, or null until one has to. */
+  private @Nullable RequestQueue queuedRequests;
 
-  private final List<ShardCall> calls = new ArrayList<>(4);
-  private final Map<Integer, ShardCall> callsByWaitId = new HashMap<>();
+  private final WaitList<ShardCall> calls;
+
+  /** The pins that it counts in its connection's quota. */
+  private int pinCount;
+
   private @Nullable Snapshot snapshot;
   private @Nullable WaitChain waitChain;
   private @Nullable CommitAttempt preparedCommit;
@@ -83,14 +85,16 @@ public final class Transaction extends TrackedTransaction {
       ReplySink sink,
       TxnId txnId,
       long age,
-      TxnOptions options) {
-    super(txnId, age, options.label());
+      TxnOptions options,
+      WaitList<ShardCall> calls) {
+    super(txnId, age, options.label(), calls);
+    this.calls = calls;
     this.context = table.getContext();
     this.table = table;
     this.session = session;
     this.sink = sink;
     this.options = options;
-    quotaUse = session.getQuota().beginUse();
+    session.getQuota().recordBegin();
     charge = new MemoryCharge(context.loop().getMemory(), txnId);
     this.startMicros = context.loop().getMonotonicMicros();
   }
@@ -111,8 +115,12 @@ public final class Transaction extends TrackedTransaction {
     return locks;
   }
 
-  public ClientQuota.Use getQuotaUse() {
-    return quotaUse;
+  /** Counts a scan, and returns why its connection may not have it, or null. */
+  public @Nullable String addScan(boolean isWide) {
+    int addedCount = Math.max(0, ClientQuota.estimatePinCount(isWide) - pinCount);
+    String excess = session.getQuota().addPins(addedCount);
+    pinCount += excess == null ? addedCount : 0;
+    return excess;
   }
 
   @Nullable CommitAttempt getPreparedCommit() {
@@ -132,25 +140,30 @@ public final class Transaction extends TrackedTransaction {
   }
 
   public boolean hasPendingRequests() {
-    return !requests.isEmpty() || !queuedRequests.isEmpty();
+    return requests.size() > 0 || hasQueuedRequests();
+  }
+
+  private boolean hasQueuedRequests() {
+    return queuedRequests != null && queuedRequests.size() > 0;
   }
 
   @Nullable PendingRequest findOldestRequest() {
-    return requests.isEmpty() ? null : requests.get(0);
+    return requests.peekFirst();
   }
 
   /** Keeps the waits of a lock holder that are in no lock queue visible to the detector. */
   void announceIntents() {
-    if (!requests.isEmpty() && preparedCommit == null && !locks.getTokens().isEmpty()) {
-      context
-          .detector()
-          .announceIntents(
-              this,
-              () ->
-                  Stream.concat(requests.stream(), queuedRequests.stream())
-                      .flatMap(request -> request.listIntents().stream())
-                      .toList());
+    if (requests.size() > 0 && preparedCommit == null && !locks.getTokens().isEmpty()) {
+      context.detector().announceIntents(this, this::listIntents);
     }
+  }
+
+  private List<LockIntent> listIntents() {
+    List<PendingRequest> allRequests = requests.toList();
+    if (queuedRequests != null) {
+      allRequests.addAll(queuedRequests.toList());
+    }
+    return allRequests.stream().flatMap(request -> request.listIntents().stream()).toList();
   }
 
   public void markCommitting() {
@@ -168,12 +181,15 @@ public final class Transaction extends TrackedTransaction {
   public void markWithdrawn(CommitAttempt commit) {
     preparedCommit = null;
     withdrawnCommit = commit;
-    for (ShardCall call : calls) {
-      call.releasePrepareLimit();
-      context.detector().onWaitEnded(this, call.getWaitId(), false);
+    removeCalls();
+    context.detector().onWaitEnded(this, false);
+  }
+
+  private void removeCalls() {
+    for (int i = 0; i < calls.size(); i++) {
+      calls.get(i).releasePrepareLimit();
     }
     calls.clear();
-    callsByWaitId.clear();
   }
 
   public Snapshot getSnapshot() {
@@ -212,7 +228,7 @@ public final class Transaction extends TrackedTransaction {
 
   /** Returns why the transaction must abort if {@code shardId} has granted another token before. */
   public Reply.@Nullable Failure recordLockToken(int shardId, long lockToken) {
-    long earlierToken = locks.getTokens().put(shardId, lockToken);
+    long earlierToken = locks.getTokens().putToken(shardId, lockToken);
     return earlierToken == 0 || earlierToken == lockToken
         ? null
         : createFailure(
@@ -233,9 +249,15 @@ public final class Transaction extends TrackedTransaction {
         : context.settings().lockTimeoutMs();
   }
 
-  void addRequest(PendingRequest request) {
-    (requests.size() < MAX_RUNNING_REQUESTS && queuedRequests.isEmpty() ? requests : queuedRequests)
-        .add(request);
+  /** Adds {@code request}, and returns false if it must wait for the end of an earlier one. */
+  boolean addRequest(PendingRequest request) {
+    if (requests.size() < MAX_RUNNING_REQUESTS && !hasQueuedRequests()) {
+      requests.addRequest(request);
+      return true;
+    }
+    queuedRequests = queuedRequests == null ? new RequestQueue() : queuedRequests;
+    queuedRequests.addRequest(request);
+    return false;
   }
 
   /** Charges {@code byteCount} for {@code request}, or aborts with {@code OVERLOADED}. */
@@ -253,8 +275,12 @@ public final class Transaction extends TrackedTransaction {
 
   private void addRequestBytes(long delta) {
     requestBytes += delta;
-    charge.setBytes(ended ? 0 : locks.estimateCost(requestBytes));
-    quotaUse.setBytes(charge.getBytes());
+    setChargedBytes(ended ? 0 : locks.estimateCost(requestBytes));
+  }
+
+  private void setChargedBytes(long byteCount) {
+    session.getQuota().addHeldBytes(byteCount - charge.getBytes());
+    charge.setBytes(byteCount);
   }
 
   /**
@@ -262,9 +288,7 @@ public final class Transaction extends TrackedTransaction {
    * admission.
    */
   void runWhenAdmitted(PendingRequest request) {
-    if (request.equals(queuedRequests.peekLast())) {
-      return;
-    }
+
     if (admitted) {
       runRequest(request);
     } else if (session.isInternal()) {
@@ -278,7 +302,11 @@ public final class Transaction extends TrackedTransaction {
 
   void onAdmitted() {
     admitted = true;
-    for (PendingRequest request : requests.toArray(new PendingRequest[0])) {
+    if (requests.size() == 1) {
+      runRequest(Objects.requireNonNull(requests.peekFirst()));
+      return;
+    }
+    for (PendingRequest request : requests.toList()) {
       if (!ended) {
         runRequest(request);
       }
@@ -286,11 +314,17 @@ public final class Transaction extends TrackedTransaction {
   }
 
   private void runQueuedRequests() {
-    while (!queuedRequests.isEmpty() && requests.size() < MAX_RUNNING_REQUESTS) {
-      PendingRequest request = queuedRequests.remove();
-      requests.add(request);
-      runRequest(request);
+    while (hasQueuedRequests() && requests.size() < MAX_RUNNING_REQUESTS) {
+      runRequest(dequeueRequest());
     }
+  }
+
+  /** Moves the first of {@link #queuedRequests} to {@link #requests}, and returns it. */
+  private PendingRequest dequeueRequest() {
+    PendingRequest request =
+        Objects.requireNonNull(Objects.requireNonNull(queuedRequests).pollFirst());
+    requests.addRequest(request);
+    return request;
   }
 
   private void runRequest(PendingRequest request) {
@@ -319,21 +353,8 @@ public final class Transaction extends TrackedTransaction {
     return (context.loop().getMonotonicMicros() - startMicros) / 1000;
   }
 
-  void addCall(ShardCall call) {
-    calls.add(call);
-    callsByWaitId.put(call.getWaitId(), call);
-  }
-
-  @Nullable ShardCall findCall(int waitId) {
-    return callsByWaitId.get(waitId);
-  }
-
-  void removeCall(ShardCall call) {
-    calls.remove(call);
-    callsByWaitId.remove(call.getWaitId());
-  }
-
-  public List<ShardCall> getCalls() {
+  /** Returns the live list of its unanswered calls. */
+  public WaitList<ShardCall> getCalls() {
     return calls;
   }
 
@@ -353,7 +374,7 @@ public final class Transaction extends TrackedTransaction {
     if (requests.size() == MAX_RUNNING_REQUESTS) {
       context.loop().runAtTurnEnd(this::runQueuedRequests);
     }
-    requests.remove(request);
+    requests.removeRequest(request);
     context.detector().retractIntents(this);
     addRequestBytes(-request.getHeldBytes());
     removeFromBulkQueue(request);
@@ -407,25 +428,24 @@ public final class Transaction extends TrackedTransaction {
     if (withdrawnCommit != null) {
       withdrawnCommit.sendDecision(ShardMessage.ABORTED);
     }
-    locks
-        .getTokens()
-        .keySet()
-        .forEach(
-            (int shardId) ->
-                context.sendToLeader(new ShardMessage.ReleaseLocks(shardId, getTxnId())));
+    for (int i = 0; i < locks.getTokens().size(); i++) {
+      context.sendToLeader(
+          new ShardMessage.ReleaseLocks(locks.getTokens().getShardId(i), getTxnId()));
+    }
     end(failure);
   }
 
   /** Forgets the transaction, and answers all of its pending requests with {@code reply}. */
   public void end(Reply reply) {
+    if (!ended) {
+      session.getQuota().recordEnd(pinCount);
+    }
     ended = true;
-    requests.addAll(queuedRequests);
-    queuedRequests.clear();
-    calls.forEach(ShardCall::releasePrepareLimit);
-    calls.clear();
-    callsByWaitId.clear();
-    charge.setBytes(0);
-    quotaUse.release();
+    while (hasQueuedRequests()) {
+      dequeueRequest();
+    }
+    removeCalls();
+    setChargedBytes(0);
     table.removeTransaction(this);
     session.removeTransaction(this);
     if (!aborting) {
@@ -438,11 +458,13 @@ public final class Transaction extends TrackedTransaction {
       if (session.recordsDuration()) {
         context.metrics().recordCommit(context.loop().getMonotonicMicros() - startMicros);
       }
-    } else if (failure.code() != ErrorCode.ERR || !requests.isEmpty()) {
+    } else if (failure.code() != ErrorCode.ERR || requests.size() > 0) {
       // A rollback that interrupts no request is not a failure.
       context.metrics().recordFailure(failure.code());
     }
-    for (PendingRequest request : requests) {
+    for (PendingRequest request = requests.pollFirst();
+        request != null;
+        request = requests.pollFirst()) {
       removeFromBulkQueue(request);
       sink.sendReply(request.getRequestId(), reply);
     }

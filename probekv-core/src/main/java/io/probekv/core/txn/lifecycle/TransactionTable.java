@@ -1,5 +1,6 @@
 package io.probekv.core.txn.lifecycle;
 
+import io.probekv.core.deadlock.WaitList;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.txn.context.CoordinatorContext;
 import io.probekv.protocol.ErrorCode;
@@ -85,7 +86,7 @@ public final class TransactionTable {
     Loop loop = context.loop();
     TxnId txnId = new TxnId(loop.getServerId(), loop.getLoopIndex(), incarnation, nextSequence++);
     long age = options.age() > 0 ? options.age() : context.clock().nextTimestamp();
-    return new Transaction(this, session, sink, txnId, age, options);
+    return new Transaction(this, session, sink, txnId, age, options, new WaitList<>());
   }
 
   /** Admits {@code transaction} now or later, or aborts it. */

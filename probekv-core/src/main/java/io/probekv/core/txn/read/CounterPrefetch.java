@@ -41,7 +41,7 @@ final class CounterPrefetch {
       return;
     }
     List<Key> counters =
-        snapshot.listUnreadCounters(key -> key.getSlot() == slot).stream()
+        snapshot.getOrCreateScans().listUnreadCounters(key -> key.getSlot() == slot).stream()
             .limit(ScanRead.MAX_COUNTERS_PER_ROUND)
             .toList();
     if (counters.isEmpty()) {
@@ -81,7 +81,7 @@ final class CounterPrefetch {
       hasSucceeded = true;
       reader.end(values);
       if (!isObsolete()) {
-        snapshot.recordCounters(counters, values);
+        snapshot.getOrCreateScans().recordCounters(counters, values);
         readNextRound();
       }
     }

@@ -15,6 +15,7 @@ import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ShardInfo;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,10 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A read of keys on any number of shards, which returns the values in the order of the keys. */
 abstract class KeyRead extends CoordinatorOperation {
-  /** Sends the call for one shard's keys. */
-  interface CallSender {
-    ShardCall sendKeys(int shardId, List<Key> shardKeys);
-  }
 
   /** The keys of the current round: those of the request, or the stripes of its counters. */
   List<Key> keys;
@@ -99,26 +96,26 @@ abstract class KeyRead extends CoordinatorOperation {
   /** Returns whether one shard has all the keys, of which there is at least one. */
   final boolean isOnOneShard() {
     ShardInfo shard = context.router().getClusterMap().findShard(keys.get(0).getSlot());
-    for (Key key : keys) {
-      if (key.getSlot() < shard.firstSlot() || key.getSlot() >= shard.endSlot()) {
+    for (int i = 1; i < keys.size(); i++) {
+      int slot = keys.get(i).getSlot();
+      if (slot < shard.firstSlot() || slot >= shard.endSlot()) {
         return false;
       }
     }
     return true;
   }
 
-  final void sendToShards(CallSender sender) {
-    sendToShards(0, keys.size(), sender);
-  }
+  /** Sends the call for one shard's keys. */
+  abstract ShardCall sendKeys(int shardId, List<Key> shardKeys);
 
   /** Sends the keys from {@code startIndex} up to {@code endIndex}. */
-  final void sendToShards(int startIndex, int endIndex, CallSender sender) {
+  final void sendToShards(int startIndex, int endIndex) {
     ClusterMap map = context.router().getClusterMap();
     if (endIndex - startIndex == keys.size() && isOnOneShard()) {
-      sender.sendKeys(map.findShard(keys.get(0).getSlot()).id(), keys);
+      sendKeys(map.findShard(keys.get(0).getSlot()).id(), keys);
       return;
     }
-    sendToTargets(startIndex, endIndex, slot -> map.findShard(slot).id(), sender::sendKeys);
+    sendToTargets(startIndex, endIndex, slot -> map.findShard(slot).id(), this::sendKeys);
   }
 
   /** Sends one call to each target that {@code findTarget} returns for the slot of a key. */
@@ -126,18 +123,21 @@ abstract class KeyRead extends CoordinatorOperation {
       int startIndex,
       int endIndex,
       IntFunction<T> findTarget,
-      BiFunction<T, List<Key>, ShardCall> sendKeys) {
+      BiFunction<T, List<Key>, ShardCall> sendToTarget) {
     Map<T, IntArrayList> indexesByTarget = new LinkedHashMap<>();
     for (int i = startIndex; i < endIndex; i++) {
       indexesByTarget
-          .computeIfAbsent(findTarget.apply(keys.get(i).getSlot()), unused -> new IntArrayList())
+          .computeIfAbsent(findTarget.apply(keys.get(i).getSlot()), unused -> new IntArrayList(2))
           .add(i);
     }
     indexesByTarget.forEach(
-        (target, indexes) ->
-            sendKeys
-                .apply(target, indexes.intStream().mapToObj(keys::get).toList())
-                .setKeyIndexes(indexes));
+        (target, indexes) -> {
+          List<Key> targetKeys = new ArrayList<>(indexes.size());
+          for (int i = 0; i < indexes.size(); i++) {
+            targetKeys.add(keys.get(indexes.getInt(i)));
+          }
+          sendToTarget.apply(target, targetKeys).setKeyIndexes(indexes);
+        });
   }
 
   final void storeAttributes(ShardCall call, byte[] shardKinds, long[] shardTtlsMs) {

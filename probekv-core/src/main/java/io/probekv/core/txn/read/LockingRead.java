@@ -38,6 +38,9 @@ public final class LockingRead extends KeyRead {
   /** The index of the first key that is not requested yet. */
   private int nextIndex;
 
+  /** Whether the transaction had asked for no lock before the current round. */
+  private boolean isFirstLock;
+
   private Supplier<List<LockIntent>> listCommitIntents = List::of;
 
   public LockingRead(
@@ -96,30 +99,29 @@ public final class LockingRead extends KeyRead {
             ? keys.size()
             : Costs.findEndIndex(keys, startIndex, MAX_ROUND_BYTES);
 
-    boolean first = isSubjectToAdmission();
-    sendToShards(
-        startIndex,
-        nextIndex,
-        (shardId, shardKeys) -> {
-          locks.getTokens().putIfAbsent(shardId, 0L);
-          int waitId = transaction.allocateWaitId();
-          return sendLockingCall(
-              new ShardMessage.Acquire(
-                  shardId,
-                  transaction.getTxnId(),
-                  waitId,
-                  startLockWait(waitId, shardId, first),
-                  mode,
-                  readsUncommitted,
-                  shardKeys,
-                  transaction.getSession().truncatesValues(),
-                  null,
-                  transaction.getSession().needsCurrentValue(shardKeys)));
-        });
+    isFirstLock = isSubjectToAdmission();
+    sendToShards(startIndex, nextIndex);
     WaitChain waitChain = transaction.findWaitChain();
     if (waitChain != null) {
       waitChain.onReadStarted();
     }
+  }
+
+  @Override
+  ShardCall sendKeys(int shardId, List<Key> shardKeys) {
+    locks.getTokens().addShard(shardId);
+    return sendLockingCall(
+        new ShardMessage.Acquire(
+            shardId,
+            transaction.getTxnId(),
+            transaction.allocateWaitId(),
+            createLockOptions(isFirstLock),
+            mode,
+            readsUncommitted,
+            shardKeys,
+            transaction.getSession().truncatesValues(),
+            null,
+            transaction.getSession().needsCurrentValue(shardKeys)));
   }
 
   /** A read that cannot get every stripe must not block the adds to the others meanwhile. */

@@ -3,6 +3,7 @@ package io.probekv.core.txn.read;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.lifecycle.Transaction;
+import io.probekv.core.txn.state.ScanState;
 import io.probekv.core.txn.state.ShardCall;
 import io.probekv.core.txn.state.Snapshot;
 import io.probekv.core.txn.state.SnapshotLease;
@@ -48,6 +49,7 @@ public final class ScanRead extends CoordinatorOperation {
 
   private final TxnRequest.Scan scan;
   private final Snapshot snapshot;
+  private final ScanState scans;
 
   // See TxnRequest.LongScan.
   private final boolean isLong;
@@ -92,6 +94,7 @@ public final class ScanRead extends CoordinatorOperation {
     cursor = SlotCursor.removeLimit(scan.cursor());
     this.map = context.router().getClusterMap();
     this.snapshot = transaction.getSnapshot();
+    scans = snapshot.getOrCreateScans();
   }
 
   @Override
@@ -145,10 +148,10 @@ public final class ScanRead extends CoordinatorOperation {
     } else if (response instanceof CoordinatorMessage.Pinned pinned) {
       ShardMessage.PinSnapshot pin =
           Objects.requireNonNull(pinCallsByWaitId.remove(call.getWaitId()));
-      snapshot.addPin(
-          new Snapshot.Pin(pin.shardId(), senderId, pin.waitId(), pin.firstSlot(), pin.endSlot()));
+      scans.addPin(
+          new ScanState.Pin(pin.shardId(), senderId, pin.waitId(), pin.firstSlot(), pin.endSlot()));
       for (StripedKey striped : pinned.stripedKeys()) {
-        snapshot.addUnreadCounter(striped.key());
+        scans.addUnreadCounter(striped.key());
         if (choosesTimestamp
             && !coversAllSlots()
             && stripes.size() < MAX_LISTED_STRIPES
@@ -184,7 +187,7 @@ public final class ScanRead extends CoordinatorOperation {
       }
     } else if (!stripes.isEmpty() && !hasChosenWithStripes) {
       hasChosenWithStripes = true;
-      snapshot.discardPins();
+      scans.discardPins();
       if (stripes.size() >= MAX_LISTED_STRIPES) {
         map.shards().forEach(shard -> requestTimestamp(shard.id(), List.of()));
         return;
@@ -214,7 +217,7 @@ public final class ScanRead extends CoordinatorOperation {
 
   /** Pins the shards, reads the striped counters, and then reads the page. */
   private void continueScan() {
-    Snapshot.Pin pin = snapshot.findPin(scan.getFirstSlot());
+    ScanState.Pin pin = scans.findPin(scan.getFirstSlot());
     if ((pin == null || cursor.length == 0) && sendMissingPins()) {
       return;
     }
@@ -224,7 +227,7 @@ public final class ScanRead extends CoordinatorOperation {
       }
       snapshot.setTimestamp(timestamp);
     }
-    List<Key> counters = snapshot.listUnreadCounters(key -> key.startsWith(scan.prefix()));
+    List<Key> counters = scans.listUnreadCounters(key -> key.startsWith(scan.prefix()));
     readCounters(
         counters.isEmpty() || canReadCountersLater() ? List.of() : counters,
         () -> prefetchCounters(() -> readPage(Objects.requireNonNull(pin))));
@@ -235,9 +238,9 @@ public final class ScanRead extends CoordinatorOperation {
    * may be gone by the page of their counter.
    */
   private boolean canReadCountersLater() {
-    SnapshotLease lease = snapshot.getLease();
+    SnapshotLease lease = scans.getLease();
     return (!isLong || coversAllSlots() || (lease != null && lease.hasSlots(0, Key.SLOT_COUNT)))
-        && !snapshot.mapAllSlots().isEmpty();
+        && !scans.mapAllSlots().isEmpty();
   }
 
   private void readCounters(List<Key> counters, Runnable continuation) {
@@ -251,10 +254,10 @@ public final class ScanRead extends CoordinatorOperation {
             transaction,
             requestId,
             round,
-            snapshot.mapAllSlots(),
+            scans.mapAllSlots(),
             (read, reply) -> {
               transaction.removeRequest(read);
-              snapshot.recordCounters(round, (TxnReply.Values) reply);
+              scans.recordCounters(round, (TxnReply.Values) reply);
               readCounters(counters.subList(round.size(), counters.size()), continuation);
             })
         .run();
@@ -265,7 +268,7 @@ public final class ScanRead extends CoordinatorOperation {
         read.entries().stream()
             .filter(entry -> entry.kind() == ValueKind.STRIPED)
             .map(ScanEntry::key)
-            .filter(key -> !snapshot.getCounterValues().containsKey(key))
+            .filter(key -> !scans.getCounterValues().containsKey(key))
             .toList();
     readCounters(counters, () -> sendPage(read));
   }
@@ -288,10 +291,10 @@ public final class ScanRead extends CoordinatorOperation {
       nextCursor = SlotCursor.addLimit(nextCursor, scan.getEndSlot());
     }
     List<ScanEntry> entries =
-        snapshot.getCounterValues().isEmpty()
+        scans.getCounterValues().isEmpty()
             ? read.entries()
             : read.entries().stream().map(this::addStripes).toList();
-    SnapshotLease lease = snapshot.getLease();
+    SnapshotLease lease = scans.getLease();
     if (lease != null) {
       lease.markKnownToClient();
     }
@@ -302,7 +305,7 @@ public final class ScanRead extends CoordinatorOperation {
     return entry.kind() == ValueKind.STRIPED
         ? new ScanEntry(
             entry.key(),
-            Objects.requireNonNull(snapshot.getCounterValues().get(entry.key())),
+            Objects.requireNonNull(scans.getCounterValues().get(entry.key())),
             0,
             ValueKind.PLAIN)
         : entry;
@@ -311,7 +314,7 @@ public final class ScanRead extends CoordinatorOperation {
   /** Returns whether any pin was missing. */
   private boolean sendMissingPins() {
     for (ShardRange range : listShardRanges()) {
-      Snapshot.Pin existing = snapshot.findPin(range.firstSlot());
+      ScanState.Pin existing = scans.findPin(range.firstSlot());
       if (existing == null || existing.endSlot() < range.endSlot()) {
         ShardMessage.PinSnapshot pin =
             new ShardMessage.PinSnapshot(
@@ -322,7 +325,7 @@ public final class ScanRead extends CoordinatorOperation {
                 range.firstSlot(),
                 range.endSlot(),
                 resumedTimestamp != 0,
-                transaction.getQuotaUse().getConnectionPinCount());
+                transaction.getSession().getQuota().getPinCount());
         pinCallsByWaitId.put(pin.waitId(), pin);
         sendCall(pin);
       }
@@ -332,18 +335,18 @@ public final class ScanRead extends CoordinatorOperation {
 
   /** Returns whether the shards had yet to retain any of the scan's slots. */
   private boolean sendMissingRetentions() {
-    SnapshotLease lease = snapshot.getLease();
+    SnapshotLease lease = scans.getLease();
     if (lease != null && lease.hasSlots(scan.getFirstSlot(), scan.getEndSlot())) {
       return false;
     }
     leaseSlots();
     for (ShardRange range : listShardRanges()) {
       List<Key> counters =
-          snapshot.getCounterValues().keySet().stream()
+          scans.getCounterValues().keySet().stream()
               .filter(key -> key.getSlot() >= range.firstSlot() && key.getSlot() < range.endSlot())
               .toList();
       List<byte @Nullable []> values = new ArrayList<>();
-      counters.forEach(key -> values.add(snapshot.getCounterValues().get(key)));
+      counters.forEach(key -> values.add(scans.getCounterValues().get(key)));
       sendCall(
           new ShardMessage.RetainSnapshot(
               range.shardId(),
@@ -360,16 +363,16 @@ public final class ScanRead extends CoordinatorOperation {
   }
 
   private SnapshotLease leaseSlots() {
-    SnapshotLease lease = snapshot.getLease();
+    SnapshotLease lease = scans.getLease();
     if (lease == null) {
       lease = new SnapshotLease(context, transaction::hasEnded, timestamp, leaseId);
-      snapshot.setLease(lease);
+      scans.setLease(lease);
     }
     lease.addSlots(scan.getFirstSlot(), scan.getEndSlot());
     return lease;
   }
 
-  private void readPage(Snapshot.Pin pin) {
+  private void readPage(ScanState.Pin pin) {
     pageEndSlot = Math.min(scan.getEndSlot(), pin.endSlot());
     byte[] position =
         cursor.length > 0

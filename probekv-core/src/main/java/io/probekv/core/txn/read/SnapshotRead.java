@@ -3,6 +3,7 @@ package io.probekv.core.txn.read;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.lifecycle.Transaction;
+import io.probekv.core.txn.state.ScanState;
 import io.probekv.core.txn.state.ShardCall;
 import io.probekv.core.txn.state.Snapshot;
 import io.probekv.protocol.Key;
@@ -28,7 +29,7 @@ public final class SnapshotRead extends KeyRead {
   private long timestamp;
 
   /** The pins to read from, by their first slot. If it is empty, the leaders' caches serve. */
-  private final NavigableMap<Integer, Snapshot.Pin> pins;
+  private final NavigableMap<Integer, ScanState.Pin> pins;
 
   public SnapshotRead(
       Transaction transaction,
@@ -43,7 +44,7 @@ public final class SnapshotRead extends KeyRead {
       Transaction transaction,
       long requestId,
       List<Key> keys,
-      NavigableMap<Integer, Snapshot.Pin> pins,
+      NavigableMap<Integer, ScanState.Pin> pins,
       BiConsumer<CoordinatorOperation, Reply> onValues) {
     super(transaction, requestId, keys);
     this.pins = pins;
@@ -111,7 +112,7 @@ public final class SnapshotRead extends KeyRead {
   private void sendReads(ShardMessage.SnapshotMode newMode) {
     mode = newMode;
     if (pins.isEmpty()) {
-      sendToShards((shardId, shardKeys) -> sendCall(createRead(shardId, shardKeys)));
+      sendToShards(0, keys.size());
     } else {
       sendToTargets(
           0,
@@ -119,6 +120,11 @@ public final class SnapshotRead extends KeyRead {
           slot -> pins.floorEntry(slot).getValue(),
           (pin, pinKeys) -> sendCallToServer(pin.serverId(), createRead(pin.shardId(), pinKeys)));
     }
+  }
+
+  @Override
+  ShardCall sendKeys(int shardId, List<Key> shardKeys) {
+    return sendCall(createRead(shardId, shardKeys));
   }
 
   private ShardMessage.ReadSnapshot createRead(int shardId, List<Key> shardKeys) {

@@ -3,10 +3,9 @@ package io.probekv.core.txn.state;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.stripe.GatheredCounter;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.KeyView;
 import io.probekv.protocol.Limits;
-import io.probekv.protocol.Write;
 import io.probekv.protocol.client.DirectGrant;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -17,15 +16,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The locks of one transaction, and what it has read under them. */
 public final class HeldLocks {
-  /** Bounds the linear searches of {@link #coversWrites}. */
+  /** Bounds the linear searches of {@link #coversPut}. */
   private static final int MAX_EXCLUSIVE_KEYS = 32;
 
-  private final Int2LongOpenHashMap tokens = new Int2LongOpenHashMap(2);
-  private final List<Key> exclusiveKeys = new ArrayList<>(4);
+  private final LockTokens tokens = new LockTokens();
+  private List<Key> exclusiveKeys = List.of();
 
-  /** Becomes a set only if its repeated keys would exceed a limit. */
-  private Collection<Key> keys = new ArrayList<>(4);
+  /**
+   * The first read's own list, then a copy that grows. It becomes a set only if its repeated keys
+   * would exceed a limit.
+   */
+  private Collection<Key> keys = List.of();
 
+  private boolean ownsKeys;
   private long totalBytes;
   private boolean hasStripedKey;
   private Map<Key, GatheredCounter> gatheredCounters = Map.of();
@@ -38,11 +41,8 @@ public final class HeldLocks {
    */
   private boolean hasDirectReadsAheadOfClock;
 
-  /**
-   * Returns the live map of the shards that were asked for locks, each with its lock token, or 0
-   * before the first grant.
-   */
-  public Int2LongOpenHashMap getTokens() {
+  /** Returns the live list. */
+  public LockTokens getTokens() {
     return tokens;
   }
 
@@ -101,16 +101,23 @@ public final class HeldLocks {
   /**
    * Adds {@code newKeys}, and returns a message if the transaction now exceeds a limit, or null.
    */
-  public @Nullable String addKeys(Collection<Key> newKeys) {
-    for (Key key : newKeys) {
-      totalBytes += keys.add(key) ? key.getBytes().length : 0;
+  public @Nullable String addKeys(List<Key> newKeys) {
+    boolean isFirstRead = keys.isEmpty() && !ownsKeys;
+    if (!ownsKeys) {
+      keys = isFirstRead ? newKeys : new ArrayList<>(keys);
+      ownsKeys = !isFirstRead;
+    }
+    for (int i = 0; i < newKeys.size(); i++) {
+      Key key = newKeys.get(i);
+      totalBytes += isFirstRead || keys.add(key) ? key.getBytes().length : 0;
     }
     String problem = Limits.checkTotals(keys.size(), totalBytes);
     if (problem == null || keys instanceof Set) {
       return problem;
     }
-    Collection<Key> keysWithRepeats = keys;
+    List<Key> keysWithRepeats = List.copyOf(keys);
     keys = new HashSet<>();
+    ownsKeys = true;
     totalBytes = 0;
     return addKeys(keysWithRepeats);
   }
@@ -124,8 +131,14 @@ public final class HeldLocks {
   }
 
   public void addExclusiveKeys(List<Key> newKeys) {
-    for (int i = 0; i < newKeys.size() && exclusiveKeys.size() < MAX_EXCLUSIVE_KEYS; i++) {
-      exclusiveKeys.add(newKeys.get(i));
+    int addedCount = Math.min(newKeys.size(), MAX_EXCLUSIVE_KEYS - exclusiveKeys.size());
+    if (exclusiveKeys.isEmpty() && addedCount == newKeys.size()) {
+      exclusiveKeys = newKeys;
+    } else if (addedCount > 0) {
+      List<Key> allKeys = new ArrayList<>(exclusiveKeys.size() + addedCount);
+      allKeys.addAll(exclusiveKeys);
+      allKeys.addAll(newKeys.subList(0, addedCount));
+      exclusiveKeys = allKeys;
     }
   }
 
@@ -134,15 +147,15 @@ public final class HeldLocks {
   }
 
   /**
-   * Returns whether every write is unconditional and its key is known to be locked exclusively. A
-   * shard checks the writes to a striped counter against its committed state, so they never count.
+   * Returns whether a put or delete of {@code key} is known to need no further lock. A shard checks
+   * the writes to a striped counter against its committed state, so they never count.
    */
-  public boolean coversWrites(List<Write> writes) {
-    for (Write write : writes) {
-      if (hasStripedKey || write.asAdd() != null || !exclusiveKeys.contains(write.key())) {
-        return false;
+  public boolean coversPut(KeyView key) {
+    for (int i = 0; i < exclusiveKeys.size() && !hasStripedKey; i++) {
+      if (exclusiveKeys.get(i).hasSameKey(key)) {
+        return true;
       }
     }
-    return true;
+    return false;
   }
 }

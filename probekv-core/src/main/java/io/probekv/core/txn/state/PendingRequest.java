@@ -5,6 +5,7 @@ import io.probekv.core.txn.context.BulkQueue;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.LockIntent;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An unanswered client request, as its transaction sees it: its memory and its callbacks. */
 public abstract class PendingRequest implements BulkQueue.Task {
@@ -15,6 +16,9 @@ public abstract class PendingRequest implements BulkQueue.Task {
 
   /** The cost of the request and of the responses so far. */
   private long heldBytes;
+
+  /** The next request in its {@link RequestQueue}. */
+  @Nullable PendingRequest next;
 
   protected PendingRequest(long requestId, long payloadBytes) {
     this.requestId = requestId;

@@ -1,6 +1,6 @@
 package io.probekv.core.txn.state;
 
-import io.probekv.core.deadlock.TrackedTransaction;
+import io.probekv.core.deadlock.PendingWait;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.PeerHealth;
 import io.probekv.core.txn.context.CoordinatorContext;
@@ -10,7 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** A message to one shard that is resent until it is answered: to a new leader, or after a loss. */
-public final class ShardCall {
+public final class ShardCall extends PendingWait {
   /**
    * A shard reports each queued call every 250 ms, so this long without a report suggests a loss.
    */
@@ -36,14 +36,9 @@ public final class ShardCall {
 
   private final CoordinatorContext context;
   private final PendingRequest request;
-  private final int shardId;
-  private final int waitId;
-  private final ShardLinks links;
+
   private final ShardLinks.Link link;
   private final boolean isIdempotent;
-
-  /** The transaction whose lock wait the deadlock detector was told of, or null. */
-  private final @Nullable TrackedTransaction waiter;
 
   /** The indexes, in the request, of the keys that this call reads, or null for all. */
   private @Nullable IntArrayList keyIndexes;
@@ -65,35 +60,26 @@ public final class ShardCall {
       PendingRequest request,
       ShardMessage.Call message,
       int fixedServerId,
-      @Nullable TrackedTransaction waiter,
+      boolean isLockWait,
       boolean isIdempotent) {
+    super(message.waitId(), message.shardId(), isLockWait);
     this.context = context;
     this.request = request;
     this.message = message;
     this.fixedServerId = fixedServerId;
-    this.waiter = waiter;
+
     this.isIdempotent = isIdempotent;
-    shardId = message.shardId();
-    waitId = message.waitId();
-    links = context.links();
-    link = links.getLink(shardId);
+
+    link = context.links().getLink(getShardId());
     if (message instanceof ShardMessage.Prepare) {
       isPendingPrepare = true;
       link.addPendingPrepares(1);
     }
-    lastReportMs = links.getRunningMs();
+    lastReportMs = context.links().getRunningMs();
   }
 
   public PendingRequest getRequest() {
     return request;
-  }
-
-  public int getShardId() {
-    return shardId;
-  }
-
-  public int getWaitId() {
-    return waitId;
   }
 
   public void setKeyIndexes(IntArrayList indexes) {
@@ -106,9 +92,9 @@ public final class ShardCall {
   }
 
   public void sendMessage() {
-    serverId = fixedServerId != 0 ? fixedServerId : context.router().getLeader(shardId);
+    serverId = fixedServerId != 0 ? fixedServerId : context.router().getLeader(getShardId());
     resendAtMs =
-        links.getRunningMs()
+        context.links().getRunningMs()
             + RESEND_AFTER_MS
             + Math.min(
                 MAX_TRANSFER_MS,
@@ -124,11 +110,7 @@ public final class ShardCall {
 
   private void resendMessage() {
     if (context.loop().isUnreachable(serverId)) {
-      links.recordFailover();
-    }
-    if (waiter != null) {
-      // The receiver may know nothing of what the detector told the previous one.
-      context.detector().onWaitStarted(waiter, waitId, shardId);
+      context.links().recordFailover();
     }
     sendMessage();
     context.loop().chargeRepair(serverId);
@@ -162,7 +144,7 @@ public final class ShardCall {
   /** Notes that {@code senderId} has the call in a lock queue. */
   public void recordQueued(int senderId) {
     if (senderId == serverId) {
-      lastReportMs = links.getRunningMs();
+      lastReportMs = context.links().getRunningMs();
       firstQueuedReportMs = Math.min(firstQueuedReportMs, lastReportMs);
       // A prepare that is still queued shows that its cancellation has not arrived.
       resendAtMs =
@@ -179,21 +161,22 @@ public final class ShardCall {
       return;
     }
     if (leaderId != 0 && leaderId != senderId && redirectCount++ < MAX_IMMEDIATE_REDIRECTS) {
-      context.router().recordLeader(shardId, leaderId);
+      context.router().recordLeader(getShardId(), leaderId);
       resendMessage();
     } else {
-      resendAtMs = links.getRunningMs() + PeerHealth.MIN_BACKOFF_MS;
+      resendAtMs = context.links().getRunningMs() + PeerHealth.MIN_BACKOFF_MS;
       link.findLeader();
     }
   }
 
   /** Resends the call if that is due, and returns whether it has failed. */
   public boolean checkProgress() {
-    long overdueMs = links.getRunningMs() - resendAtMs;
+    long overdueMs = context.links().getRunningMs() - resendAtMs;
     boolean isDue = overdueMs >= 0 && overdueMs >= link.getBackoffMs();
     if (fixedServerId != 0
         ? isDue
-        : (context.router().getLeader(shardId) != serverId || (isDue && !link.isSuspected()))) {
+        : (context.router().getLeader(getShardId()) != serverId
+            || (isDue && !link.isSuspected()))) {
       resendMessage();
     }
     return hasTimedOut()
@@ -222,7 +205,7 @@ public final class ShardCall {
   }
 
   public long getUnansweredMs() {
-    return links.getRunningMs() - lastReportMs;
+    return context.links().getRunningMs() - lastReportMs;
   }
 
   public boolean hasTimedOut() {
@@ -230,6 +213,6 @@ public final class ShardCall {
     return unansweredMs >= context.settings().commitTimeoutMs()
         || (unansweredMs >= IDEMPOTENT_TIMEOUT_MS
             && isIdempotent
-            && (links.mayBePartitioned() ? link.isSuspected() : link.isUnavailable()));
+            && (context.links().mayBePartitioned() ? link.isSuspected() : link.isUnavailable()));
   }
 }

@@ -93,7 +93,7 @@ public final class WaitChain {
       }
       checkWaitDepth();
     } else {
-      context.detector().onWaitEnded(transaction, wait.waitId(), wait.blocksOthers());
+      context.detector().onWaitEnded(transaction, wait.blocksOthers());
       abortVictims();
     }
   }

@@ -2,6 +2,7 @@ package io.probekv.core.txn.stripe;
 
 import io.probekv.core.txn.context.CoordinatorContext;
 import io.probekv.core.txn.lifecycle.Transaction;
+import io.probekv.core.txn.state.LockTokens;
 import io.probekv.protocol.peer.ShardMessage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -27,7 +28,7 @@ public final class StripeLocks {
   private final CoordinatorContext context;
 
   /** The shards that the transaction had asked for locks before the first round. */
-  private final IntOpenHashSet earlierShardIds;
+  private final IntOpenHashSet earlierShardIds = new IntOpenHashSet();
 
   private final IntArrayList releasableShardIds = new IntArrayList();
 
@@ -49,7 +50,10 @@ public final class StripeLocks {
   public StripeLocks(Transaction transaction) {
     this.transaction = transaction;
     context = transaction.getContext();
-    earlierShardIds = new IntOpenHashSet(transaction.getLocks().getTokens().keySet());
+    LockTokens tokens = transaction.getLocks().getTokens();
+    for (int i = 0; i < tokens.size(); i++) {
+      earlierShardIds.add(tokens.getShardId(i));
+    }
     isOnlyRead = transaction.getCalls().isEmpty();
     expectedWaitId = transaction.getNextWaitId();
   }
@@ -93,7 +97,7 @@ public final class StripeLocks {
     }
     for (int i = 0; i < releasableShardIds.size(); i++) {
       int shardId = releasableShardIds.getInt(i);
-      transaction.getLocks().getTokens().remove(shardId);
+      transaction.getLocks().getTokens().removeShard(shardId);
       context.sendToLeader(new ShardMessage.ReleaseLocks(shardId, transaction.getTxnId()));
     }
     releasableShardIds.clear();
