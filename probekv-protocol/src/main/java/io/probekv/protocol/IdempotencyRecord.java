@@ -30,6 +30,9 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
   public static final String MAY_HAVE_EXPIRED =
       "the request is too old for the TTL of its idempotency record";
 
+  /** Bounds what an encoding needs beyond the digest and the payload. */
+  private static final int MAX_OVERHEAD_BYTES = 16;
+
   private static final Codec<IdempotencyRecord> CODEC = Codec.of(IdempotencyRecord.class);
   private static final Codec<Header> HEADER_CODEC = Codec.of(Header.class);
 
@@ -74,7 +77,8 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
 
   /** Returns the write that stores this record. */
   public Write.Put toWrite(Key key, long ttlMs) {
-    return new Write.Put(key, CODEC.encode(this), ttlMs, ValueKind.RECORD);
+    byte[] value = CODEC.encode(this, digest.length + payload.length + MAX_OVERHEAD_BYTES);
+    return new Write.Put(key, value, ttlMs, ValueKind.RECORD);
   }
 
   public String getPayloadText() {

@@ -16,7 +16,10 @@ public final class OperationDigest {
   private static final int DIGEST_BYTES = 16;
   private static final int INITIAL_BUFFER_BYTES = 256;
 
+  private static final int MAX_RETAINED_BYTES = 64 << 10;
+
   private final MessageDigest sha256;
+  private WireWriter output = new WireWriter(INITIAL_BUFFER_BYTES);
 
   public OperationDigest() {
     try {
@@ -27,11 +30,14 @@ public final class OperationDigest {
   }
 
   public byte[] computeDigest(List<Operation> operations) {
-    WireWriter output = new WireWriter(INITIAL_BUFFER_BYTES);
-    for (Operation operation : operations) {
-      CODEC.write(output, operation);
+    output.truncate(0);
+    for (int i = 0; i < operations.size(); i++) {
+      CODEC.write(output, operations.get(i));
     }
     sha256.update(output.getBuffer(), 0, output.size());
+    if (output.getBuffer().length > MAX_RETAINED_BYTES) {
+      output = new WireWriter(INITIAL_BUFFER_BYTES);
+    }
     return Arrays.copyOf(sha256.digest(), DIGEST_BYTES);
   }
 }

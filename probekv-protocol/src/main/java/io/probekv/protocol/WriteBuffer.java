@@ -21,11 +21,19 @@ import org.jspecify.annotations.Nullable;
 public final class WriteBuffer {
   private static final int OPERATION_OVERHEAD_BYTES = 128;
 
-  private final Map<Key, Write> writesByKey = new LinkedHashMap<>();
-  private final List<Condition> conditions = new ArrayList<>();
-  private final Map<Key, MergedAdd> mergedAdds = new LinkedHashMap<>();
-  private final List<MergedAdd> replacedAdds = new ArrayList<>(0);
-  private final Map<Key, List<Write>> unmergedWrites = new LinkedHashMap<>();
+  /** Up to this many writes, comparing keys is cheaper than building a map. */
+  private static final int MAX_LINEAR_SEARCH = 8;
+
+  private final List<Write> writes = new ArrayList<>(4);
+
+  /** The indexes in {@link #writes}, or null while a linear search finds them. */
+  private @Nullable Map<Key, Integer> indexesByKey;
+
+  // Each of these is immutable until its first element.
+  private List<Condition> conditions = List.of();
+  private Map<Key, MergedAdd> mergedAdds = Map.of();
+  private List<MergedAdd> replacedAdds = List.of();
+  private Map<Key, List<Write>> unmergedWrites = Map.of();
 
   // The range checks are not the caller's operations, and count toward no limit.
   private int rangeCheckCount;
@@ -42,16 +50,22 @@ public final class WriteBuffer {
       appendCondition((Condition) operation);
     }
     RequestException.requireWithinLimit(
-        Limits.checkTotals(writesByKey.size() + conditions.size() + unmergedWriteCount, sizeBytes));
+        Limits.checkTotals(writes.size() + conditions.size() + unmergedWriteCount, sizeBytes));
   }
 
   private void appendWrite(Write write) {
-    Write previous = writesByKey.get(write.key());
+    int index = findIndex(write.key());
+    if (index < 0) {
+      appendFirstWrite(write);
+      return;
+    }
+    Write previous = writes.get(index);
     Write merged = write;
     if (previous instanceof Write.Add first) {
       MergedAdd adds = mergedAdds.getOrDefault(write.key(), MergedAdd.of(first));
       if (unmergedWrites.containsKey(write.key())
           || (write instanceof Write.Add add && !adds.canAppend(add))) {
+        unmergedWrites = unmergedWrites.isEmpty() ? new LinkedHashMap<>() : unmergedWrites;
         // Another thread may read a view of the list.
         unmergedWrites
             .computeIfAbsent(write.key(), unused -> Collections.synchronizedList(new ArrayList<>()))
@@ -61,26 +75,53 @@ public final class WriteBuffer {
         return;
       }
       merged = mergeAfterAdds(adds, write);
-    } else if (previous != null && write instanceof Write.Add add) {
+    } else if (write instanceof Write.Add add) {
       long ttlMs = previous instanceof Write.Put put ? put.ttlMs() : 0;
       merged =
           new Write.Put(
               add.key(), Decimals.formatLong(computeSum(add, applyWrite(previous, null))), ttlMs);
     }
-    writesByKey.put(write.key(), merged);
-    sizeBytes += merged.getSizeBytes() - (previous == null ? 0 : previous.getSizeBytes());
+    writes.set(index, merged);
+    sizeBytes += merged.getSizeBytes() - previous.getSizeBytes();
+  }
+
+  private void appendFirstWrite(Write write) {
+    writes.add(write);
+    sizeBytes += write.getSizeBytes();
+    if (writes.size() > MAX_LINEAR_SEARCH) {
+      indexesByKey = indexesByKey == null ? new HashMap<>() : indexesByKey;
+      for (int i = indexesByKey.size(); i < writes.size(); i++) {
+        indexesByKey.put(writes.get(i).key(), i);
+      }
+    }
+  }
+
+  /** Returns the index in {@link #writes} of the write to {@code key}, or -1. */
+  private int findIndex(Key key) {
+    if (indexesByKey != null) {
+      return indexesByKey.getOrDefault(key, -1);
+    }
+    int index = writes.size() - 1;
+    while (index >= 0 && !writes.get(index).key().equals(key)) {
+      index--;
+    }
+    return index;
   }
 
   private Write mergeAfterAdds(MergedAdd adds, Write write) {
     if (write instanceof Write.Add add) {
       countRangeChecks(adds, -1);
       MergedAdd extended = adds.appendAdd(add);
+      mergedAdds = mergedAdds.isEmpty() ? new LinkedHashMap<>() : mergedAdds;
       mergedAdds.put(add.key(), extended);
       countRangeChecks(extended, 1);
       return extended.sum();
     }
-    mergedAdds.remove(write.key());
+    if (!mergedAdds.isEmpty()) {
+      mergedAdds.remove(write.key());
+    }
     appendCondition(new Condition.Addable(adds.sum()));
+    replacedAdds = replacedAdds.isEmpty() ? new ArrayList<>() : replacedAdds;
     replacedAdds.add(adds);
     return write;
   }
@@ -93,30 +134,46 @@ public final class WriteBuffer {
   }
 
   private void appendCondition(Condition condition) {
+    conditions = conditions.isEmpty() ? new ArrayList<>(1) : conditions;
     conditions.add(condition);
     sizeBytes += condition.getSizeBytes();
   }
 
   private int getOperationCount() {
-    return writesByKey.size() + conditions.size() + unmergedWriteCount + rangeCheckCount;
+    return writes.size() + conditions.size() + unmergedWriteCount + rangeCheckCount;
   }
 
   public long estimateHeapBytes() {
     return sizeBytes + rangeCheckBytes + (long) OPERATION_OVERHEAD_BYTES * getOperationCount();
   }
 
+  public boolean hasWrites() {
+    return !writes.isEmpty();
+  }
+
+  /** Returns the key that was written first. The buffer must {@link #hasWrites have writes}. */
+  public Key getFirstKey() {
+    return writes.get(0).key();
+  }
+
   public boolean hasWrite(Key key) {
-    return writesByKey.containsKey(key);
+    return findIndex(key) >= 0;
   }
 
   /** Returns the writes in the order in which their keys were first written. */
-  public List<Write> getWrites() {
-    List<Write> writes = new ArrayList<>(writesByKey.values());
-    unmergedWrites.values().forEach(writes::addAll);
-    return writes;
+  public WriteList getWrites() {
+    if (unmergedWrites.isEmpty()) {
+      return WriteList.copyOf(writes);
+    }
+    List<Write> all = new ArrayList<>(writes);
+    unmergedWrites.values().forEach(all::addAll);
+    return WriteList.copyOf(all);
   }
 
   public List<Condition> getConditions() {
+    if (mergedAdds.isEmpty() && replacedAdds.isEmpty()) {
+      return conditions.isEmpty() ? conditions : List.copyOf(conditions);
+    }
     List<Condition> all = new ArrayList<>(conditions);
     replacedAdds.forEach(adds -> all.addAll(adds.listRangeChecks()));
     mergedAdds.values().forEach(adds -> all.addAll(adds.listRangeChecks()));
@@ -134,18 +191,19 @@ public final class WriteBuffer {
 
   /** Returns the view that a read of {@code keys} has now. Later writes do not change it. */
   public View createView(List<Key> keys) {
-    if (writesByKey.isEmpty()) {
+    if (writes.isEmpty()) {
       return new View(keys, List.of());
     }
-    List<@Nullable Write> writes = new ArrayList<>(keys.size());
+    List<@Nullable Write> keyWrites = new ArrayList<>(keys.size());
     Map<Key, List<Write>> laterWrites = new HashMap<>();
     for (Key key : keys) {
-      writes.add(writesByKey.get(key));
+      int index = findIndex(key);
+      keyWrites.add(index < 0 ? null : writes.get(index));
       if (unmergedWrites.containsKey(key)) {
         laterWrites.put(key, createPrefixView(unmergedWrites.get(key)));
       }
     }
-    return new View(keys, writes, laterWrites);
+    return new View(keys, keyWrites, laterWrites);
   }
 
   /** Returns the current elements of the append-only list {@code writes}, without a copy. */

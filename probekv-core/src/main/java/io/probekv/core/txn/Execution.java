@@ -104,16 +104,20 @@ final class Execution implements IdempotentAttempt.Host {
   /** If a retry could be blocked again or come too late, the stored outcome replaces a failure. */
   @Override
   public void reportResult(Reply result) {
-    Consumer<Reply> sendReply = reply -> session.sendReply(requestId, reply);
+
     if (!(result instanceof Reply.Failure failure)) {
-      sendReply.accept(result);
+      sendReply(result);
     } else if (failure.code() == ErrorCode.TXN_TIMEOUT && isPastWindow()) {
-      attempt.readOutcome(attempt.createLateRefusal(), sendReply);
+      attempt.readOutcome(attempt.createLateRefusal(), this::sendReply);
     } else if (isContention(failure.code()) || failure.isLateRefusal()) {
-      attempt.readOutcome(failure, sendReply);
+      attempt.readOutcome(failure, this::sendReply);
     } else {
-      sendReply.accept(failure);
+      sendReply(failure);
     }
+  }
+
+  private void sendReply(Reply reply) {
+    session.sendReply(requestId, reply);
   }
 
   private static boolean isContention(ErrorCode code) {

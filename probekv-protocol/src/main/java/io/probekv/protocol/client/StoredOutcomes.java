@@ -6,7 +6,6 @@ import io.probekv.protocol.IdempotencyRecord.ResultType;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.RequestException;
 import io.probekv.protocol.ValueKind;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -29,15 +28,15 @@ public final class StoredOutcomes {
   /** Returns the record of a commit, or of a decline if {@code declineMessage} is not null. */
   public static IdempotencyRecord createRecord(
       byte[] operationDigest, byte[] requestDigest, @Nullable String declineMessage) {
-    ByteArrayOutputStream payload = new ByteArrayOutputStream(0);
-    if (declineMessage != null) {
-      payload.writeBytes(declineMessage.getBytes(StandardCharsets.UTF_8));
+    byte[] suffix = encodeSuffix(requestDigest);
+    if (declineMessage == null) {
+      return new IdempotencyRecord(operationDigest, ResultType.NONE, suffix);
     }
-    payload.writeBytes(encodeSuffix(requestDigest));
+    byte[] message = declineMessage.getBytes(StandardCharsets.UTF_8);
     return new IdempotencyRecord(
         operationDigest,
-        declineMessage == null ? ResultType.NONE : ResultType.CONDITION_FAILED,
-        payload.toByteArray());
+        ResultType.CONDITION_FAILED,
+        ByteBuffer.allocate(message.length + suffix.length).put(message).put(suffix).array());
   }
 
   /**

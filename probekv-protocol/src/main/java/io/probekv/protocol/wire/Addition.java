@@ -1,12 +1,17 @@
 package io.probekv.protocol.wire;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A component or variant that has a {@link Since}.
  *
  * @param section the number of its section in an envelope
  * @param codec the erased codec of its type
+ * @param sharedDefault the default of a component if it is immutable, or {@link #NO_SHARED_DEFAULT}
  */
-record Addition(int section, boolean isIgnorable, TypeCodec codec) {
+record Addition(int section, boolean isIgnorable, TypeCodec codec, @Nullable Object sharedDefault) {
+  static final Object NO_SHARED_DEFAULT = new Object();
+
   /** The section of everything that has no {@link Since}. */
   static final int BODY_SECTION = 1;
 

@@ -43,7 +43,9 @@ public final class Codec<T> {
         output.getOrCreateEnvelope().wrapBody(output, startOffset, marker);
       }
     } finally {
-      output.envelope = null;
+      if (output.envelope != null) {
+        output.envelope.clear();
+      }
     }
   }
 
@@ -69,7 +71,12 @@ public final class Codec<T> {
   }
 
   public byte[] encode(T value) {
-    WireWriter output = new WireWriter(128);
+    return encode(value, 128);
+  }
+
+  /** Likewise, for a value whose encoding has about {@code expectedBytes}. */
+  public byte[] encode(T value, int expectedBytes) {
+    WireWriter output = new WireWriter(expectedBytes);
     write(output, value);
     return output.toByteArray();
   }

@@ -11,7 +11,6 @@ import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -89,19 +88,18 @@ final class CodecCompiler {
 
   private static TypeCodec compileEnum(Class<?> type) {
     Object[] constants = type.getEnumConstants();
-    Map<Object, Integer> sections = new HashMap<>();
-    for (Object constant : constants) {
+    int[] sections = new int[constants.length];
+    for (int i = 0; i < constants.length; i++) {
+      Object constant = constants[i];
       try {
         Since since = type.getField(((Enum<?>) constant).name()).getAnnotation(Since.class);
-        if (since != null) {
-          sections.put(constant, Addition.getSection(since));
-        }
+        sections[i] = since == null ? Addition.BODY_SECTION : Addition.getSection(since);
       } catch (NoSuchFieldException e) {
         throw new IllegalArgumentException("cannot access " + constant, e);
       }
     }
     TypeCodec codec = bindValueCodec("Enum", constants);
-    return sections.isEmpty()
+    return Arrays.stream(sections).allMatch(section -> section == Addition.BODY_SECTION)
         ? codec
         : bindValueCodec("ExtendedEnum", new ValueCodecs.ExtendedEnum(sections, codec.eraseType()));
   }
@@ -109,10 +107,24 @@ final class CodecCompiler {
   /** Returns {@code codec} itself unless {@code element} has a {@link Since}. */
   private static TypeCodec wrapAddition(String name, AnnotatedElement element, TypeCodec codec) {
     Since since = element.getAnnotation(Since.class);
-    return since == null
-        ? codec
-        : bindValueCodec(
-            name, new Addition(Addition.getSection(since), since.ignorable(), codec.eraseType()));
+    if (since == null) {
+      return codec;
+    }
+    int section = Addition.getSection(since);
+    TypeCodec erased = codec.eraseType();
+    Object sharedDefault =
+        element instanceof RecordComponent component && hasImmutableDefault(component)
+            ? EnvelopeReader.readDefault(erased, section, null)
+            : Addition.NO_SHARED_DEFAULT;
+    return bindValueCodec(name, new Addition(section, since.ignorable(), erased, sharedDefault));
+  }
+
+  private static boolean hasImmutableDefault(RecordComponent component) {
+    Class<?> type = component.getType();
+    return type.isPrimitive()
+        || type.isArray()
+        || type == String.class
+        || component.getAnnotatedType().isAnnotationPresent(Nullable.class);
   }
 
   private static TypeCodec compileComponent(AnnotatedType type) {

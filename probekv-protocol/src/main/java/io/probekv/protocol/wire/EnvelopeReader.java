@@ -1,7 +1,6 @@
 package io.probekv.protocol.wire;
 
-import java.util.HashMap;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link EnvelopeWriter} wrote, and skips the sections after its own version. */
 final class EnvelopeReader {
@@ -10,18 +9,21 @@ final class EnvelopeReader {
 
   private final int maxSection;
   private final WireReader body;
-  private final Map<Integer, WireReader> sectionsByNumber = new HashMap<>();
+
+  /** Indexed by the section's number. */
+  private final @Nullable WireReader[] sections;
 
   /** Consumes one envelope from {@code input}, which is just after the marker. */
   EnvelopeReader(WireReader input, int maxClusterVersion) {
     maxSection = Addition.getLastSection(maxClusterVersion);
+    sections = new WireReader[maxSection + 1];
     int requiredSection = input.readVarInt();
     body = initializeSection(input.readSlice(), Addition.BODY_SECTION);
     for (int remaining = input.readCount(); remaining > 0; remaining--) {
       int number = input.readVarInt();
       WireReader section = input.readSlice();
       if (number > Addition.BODY_SECTION && number <= maxSection) {
-        sectionsByNumber.put(number, initializeSection(section, number));
+        sections[number] = initializeSection(section, number);
       }
     }
     if (Integer.compareUnsigned(requiredSection, maxSection) > 0) {
@@ -35,25 +37,41 @@ final class EnvelopeReader {
 
   Object readValue(TypeCodec codec) {
     Object value = codec.readValue(body);
-    if (body.hasRemaining()
-        || sectionsByNumber.values().stream().anyMatch(WireReader::hasRemaining)) {
+    boolean hasUnreadBytes = body.hasRemaining();
+    for (WireReader section : sections) {
+      hasUnreadBytes |= section != null && section.hasRemaining();
+    }
+    if (hasUnreadBytes) {
       throw new MalformedMessageException("the envelope has bytes that belong to no component");
     }
     return value;
   }
 
-  static Object readComponent(Addition addition, WireReader input) {
+  static @Nullable Object readComponent(Addition addition, WireReader input) {
     if (addition.section() <= input.sectionNumber) {
       return addition.codec().readValue(input);
     }
+    EnvelopeReader envelope = input.envelope;
     WireReader section =
-        input.envelope == null ? null : input.envelope.sectionsByNumber.get(addition.section());
-    if (section == null) {
-      section = new WireReader(ZEROS);
-      section.envelope = input.envelope;
-      section.sectionNumber = addition.section();
+        envelope == null || addition.section() > envelope.maxSection
+            ? null
+            : envelope.sections[addition.section()];
+    if (section != null) {
+      return addition.codec().readValue(section);
     }
-    return addition.codec().readValue(section);
+    if (addition.sharedDefault() != Addition.NO_SHARED_DEFAULT) {
+      return addition.sharedDefault();
+    }
+    return readDefault(addition.codec(), addition.section(), envelope);
+  }
+
+  /** Returns the value of a component whose section is omitted from {@code envelope}. */
+  static @Nullable Object readDefault(
+      TypeCodec codec, int sectionNumber, @Nullable EnvelopeReader envelope) {
+    WireReader section = new WireReader(ZEROS);
+    section.envelope = envelope;
+    section.sectionNumber = sectionNumber;
+    return codec.readValue(section);
   }
 
   /** Refuses a variant or constant of section {@code number} that its sender did not declare. */

@@ -1,8 +1,8 @@
 package io.probekv.protocol.wire;
 
 import java.util.Arrays;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the {@link Since} additions of one value, and wraps the value in an envelope if it uses
@@ -16,7 +16,15 @@ import java.util.TreeMap;
 final class EnvelopeWriter {
   private static final int INITIAL_SECTION_BYTES = 32;
 
-  private final Map<Integer, WireWriter> sectionsByNumber = new TreeMap<>();
+  /** A larger section's buffer is not kept for the next value. */
+  private static final int MAX_RETAINED_BYTES = 1024;
+
+  /** Indexed by the section's number. The buffers serve one value after another. */
+  private @Nullable WireWriter[] sections = new WireWriter[0];
+
+  /** The bit of each section that has a component other than its default. */
+  private long usedSections;
+
   private int requiredSection = Addition.BODY_SECTION;
 
   static void writeComponent(Addition addition, WireWriter output, Object value) {
@@ -26,12 +34,14 @@ final class EnvelopeWriter {
       return;
     }
     EnvelopeWriter envelope = output.getOrCreateEnvelope();
-    WireWriter section =
-        envelope.sectionsByNumber.computeIfAbsent(addition.section(), envelope::createSection);
+    WireWriter section = envelope.getOrCreateSection(addition.section());
     int startOffset = section.size();
     addition.codec().writeValue(section, value);
-    if (!addition.isIgnorable() && hasNonZeroByte(section, startOffset)) {
-      requireSection(output, addition.section());
+    if (hasNonZeroByte(section, startOffset)) {
+      envelope.usedSections |= 1L << addition.section();
+      if (!addition.isIgnorable()) {
+        requireSection(output, addition.section());
+      }
     }
   }
 
@@ -50,29 +60,53 @@ final class EnvelopeWriter {
    * addition or itself starts with {@code marker}.
    */
   void wrapBody(WireWriter output, int startOffset, byte[] marker) {
-    sectionsByNumber.values().removeIf(section -> !hasNonZeroByte(section, 0));
-    if (sectionsByNumber.isEmpty()
+    if (usedSections == 0
         && requiredSection == Addition.BODY_SECTION
         && !output.hasBytesAt(startOffset, marker)) {
       return;
     }
-    byte[] body = Arrays.copyOfRange(output.getBuffer(), startOffset, output.size());
-    output.truncate(startOffset);
+    // The header is appended, and then moved in front of the body.
+    int bodyEndOffset = output.size();
     output.writeRaw(marker, 0, marker.length);
     output.writeVarInt(requiredSection);
-    output.writeBytes(body);
-    output.writeVarInt(sectionsByNumber.size());
-    sectionsByNumber.forEach(
-        (number, section) -> {
-          output.writeVarInt(number);
-          output.writeBytes(section.toByteArray());
-        });
+    output.writeVarInt(bodyEndOffset - startOffset);
+    output.moveSuffix(bodyEndOffset, startOffset);
+    output.writeVarInt(Long.bitCount(usedSections));
+    for (int number = 0; number < sections.length; number++) {
+      if ((usedSections & 1L << number) != 0) {
+        WireWriter section = getOrCreateSection(number);
+        output.writeVarInt(number);
+        output.writeVarInt(section.size());
+        output.writeRaw(section.getBuffer(), 0, section.size());
+      }
+    }
   }
 
-  private WireWriter createSection(int number) {
-    WireWriter section = new WireWriter(INITIAL_SECTION_BYTES);
-    section.envelope = this;
-    section.sectionNumber = number;
+  /** Prepares for the next value. */
+  void clear() {
+    usedSections = 0;
+    requiredSection = Addition.BODY_SECTION;
+    for (int number = 0; number < sections.length; number++) {
+      WireWriter section = sections[number];
+      if (section != null && section.getBuffer().length > MAX_RETAINED_BYTES) {
+        sections[number] = null;
+      } else if (section != null) {
+        section.truncate(0);
+      }
+    }
+  }
+
+  private WireWriter getOrCreateSection(int number) {
+    if (number >= sections.length) {
+      sections = Arrays.copyOf(sections, Objects.checkIndex(number, Long.SIZE) + 1);
+    }
+    WireWriter section = sections[number];
+    if (section == null) {
+      section = new WireWriter(INITIAL_SECTION_BYTES);
+      section.envelope = this;
+      section.sectionNumber = number;
+      sections[number] = section;
+    }
     return section;
   }
 

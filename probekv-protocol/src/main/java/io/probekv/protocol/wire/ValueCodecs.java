@@ -4,9 +4,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class ValueCodecs {
   /** A list starts no larger than this, so a false count cannot allocate more than its elements. */
   private static final int MAX_INITIAL_CAPACITY = 1024;
+
+  private static final long[] NO_LONGS = {};
 
   private static final ClassValue<Integer> TAGS =
       new ClassValue<>() {
@@ -24,10 +24,14 @@ final class ValueCodecs {
         }
       };
 
-  /** An enum whose constants in {@code sections} have a {@link Since}. */
-  record ExtendedEnum(Map<Object, Integer> sections, TypeCodec codec) {
+  /**
+   * An enum of which some constants have a {@link Since}. {@code sections} is indexed by ordinal.
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  record ExtendedEnum(int[] sections, TypeCodec codec) {
+    @SuppressWarnings("EnumOrdinal") // The ordinal is the documented encoding.
     int getSection(Object constant) {
-      return sections.getOrDefault(constant, Addition.BODY_SECTION);
+      return sections[((Enum<?>) constant).ordinal()];
     }
   }
 
@@ -94,8 +98,11 @@ final class ValueCodecs {
   }
 
   static long[] readLongs(WireReader input) {
-    long[] values = new long[input.readCount()];
-    Arrays.setAll(values, i -> input.readVarLong());
+    int count = input.readCount();
+    long[] values = count == 0 ? NO_LONGS : new long[count];
+    for (int i = 0; i < count; i++) {
+      values[i] = input.readVarLong();
+    }
     return values;
   }
 
@@ -133,7 +140,7 @@ final class ValueCodecs {
     EnvelopeWriter.writeComponent(addition, output, value);
   }
 
-  static Object readAddedComponent(Addition addition, WireReader input) {
+  static @Nullable Object readAddedComponent(Addition addition, WireReader input) {
     return EnvelopeReader.readComponent(addition, input);
   }
 

@@ -11,6 +11,8 @@ public final class WireReader {
   /** Plus a stripe's index, it precedes that stripe's bytes. No frame holds a key this long. */
   static final int STRIPE_MARKER = 1 << 27;
 
+  private static final byte[] NO_BYTES = {};
+
   private byte[] buffer;
   private int limit;
   private int position;
@@ -141,7 +143,7 @@ public final class WireReader {
 
   public byte[] readRaw(int length) {
     int offset = skipBytes(length);
-    return Arrays.copyOfRange(buffer, offset, offset + length);
+    return length == 0 ? NO_BYTES : Arrays.copyOfRange(buffer, offset, offset + length);
   }
 
   /** Returns the stripe index that a key's first varint marks, or 0 if it is the key's length. */

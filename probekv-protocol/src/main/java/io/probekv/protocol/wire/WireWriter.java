@@ -19,7 +19,7 @@ public final class WireWriter {
   private byte[] buffer;
   private int size;
 
-  /** The additions of the value that is being written, or null if it has met none. */
+  /** The additions of the value that is being written, or null until a value has met one. */
   @Nullable EnvelopeWriter envelope;
 
   /** The number of the envelope's section that this buffer holds. */
@@ -103,7 +103,17 @@ public final class WireWriter {
   }
 
   public void writeString(String value) {
-    writeBytes(value.getBytes(StandardCharsets.UTF_8));
+    int startSize = size;
+    writeVarInt(value.length());
+    reserveBytes(value.length());
+    for (int i = 0; i < value.length(); i++) {
+      if (value.charAt(i) > Byte.MAX_VALUE) {
+        size = startSize;
+        writeBytes(value.getBytes(StandardCharsets.UTF_8));
+        return;
+      }
+      buffer[size++] = (byte) value.charAt(i);
+    }
   }
 
   /** Writes {@code length} bytes without a length prefix. */
@@ -111,6 +121,14 @@ public final class WireWriter {
     reserveBytes(length);
     System.arraycopy(source, offset, buffer, size, length);
     size += length;
+  }
+
+  /** Moves the bytes from {@code suffixOffset} on to {@code targetOffset}, ahead of those there. */
+  void moveSuffix(int suffixOffset, int targetOffset) {
+    int length = size - suffixOffset;
+    reserveBytes(length);
+    System.arraycopy(buffer, targetOffset, buffer, targetOffset + length, size - targetOffset);
+    System.arraycopy(buffer, size, buffer, targetOffset, length);
   }
 
   EnvelopeWriter getOrCreateEnvelope() {

@@ -67,31 +67,21 @@ public final class IdempotentAttempt {
 
   /** Commits {@code operations}, and begins the attempt with that unless {@code isRecordLocked}. */
   public void commitOperations(List<Operation> operations, boolean isRecordLocked) {
-    Condition recordAbsent = new Condition.Absent(terms.key());
-    Consumer<Reply.Failure> onDecline =
-        decline -> {
-          // Either the record has just been removed, or the key of a false condition prints like
-          // it.
-          if (!isRecordLocked
-              && decline.message().equals(recordAbsent.findViolation(new byte[0]))) {
-            commitOperations(operations, /* isRecordLocked= */ true);
-          } else {
-            storeDecline(decline.message(), decline);
-          }
-        };
     WriteBuffer buffer = new WriteBuffer();
     try {
       if (!isRecordLocked) {
-        buffer.append(recordAbsent);
+        buffer.append(new Condition.Absent(terms.key()));
       }
       buffer.append(terms.createWrite(/* declineMessage= */ null));
-      operations.forEach(buffer::append);
+      for (int i = 0; i < operations.size(); i++) {
+        buffer.append(operations.get(i));
+      }
     } catch (RequestException e) {
       var failure = new Reply.Failure(e.getCode(), e.getMessage(), options.age(), null);
       if (!isRecordLocked) {
-        handleCommitReply(failure, onDecline);
+        handleCommitReply(failure, operations, false);
       } else if (failure.code() == ErrorCode.CONDITION_FAILED) {
-        onDecline.accept(failure);
+        storeDecline(failure.message(), failure);
       } else {
         commitAndReport(List.of(), failure);
       }
@@ -100,7 +90,7 @@ public final class IdempotentAttempt {
     host.sendRequest(
         new TxnRequest.Commit(
             handle, isRecordLocked ? null : options, buffer.getWrites(), buffer.getConditions()),
-        reply -> handleCommitReply(reply.restoreOperation(buffer), onDecline));
+        reply -> handleCommitReply(reply.restoreOperation(buffer), operations, isRecordLocked));
   }
 
   /** Stores a decline with {@code message} in the locked record, and then reports {@code reply}. */
@@ -128,12 +118,27 @@ public final class IdempotentAttempt {
         });
   }
 
-  private void handleCommitReply(Reply reply, Consumer<Reply.Failure> onDecline) {
-    if (reply instanceof Reply.Failure decline && decline.code() == ErrorCode.CONDITION_FAILED) {
-      lockRecord(createFollowUp(decline.age()), List.of(), values -> onDecline.accept(decline));
-    } else {
+  private void handleCommitReply(Reply reply, List<Operation> operations, boolean wasRecordLocked) {
+    if (!(reply instanceof Reply.Failure decline && decline.code() == ErrorCode.CONDITION_FAILED)) {
       host.reportResult(reply);
+      return;
     }
+    // Either the record has just been removed, or the key of a false condition prints like it.
+    boolean namesRecord =
+        !wasRecordLocked
+            && decline
+                .message()
+                .equals(new Condition.Absent(terms.key()).findViolation(new byte[0]));
+    lockRecord(
+        createFollowUp(decline.age()),
+        List.of(),
+        values -> {
+          if (namesRecord) {
+            commitOperations(operations, /* isRecordLocked= */ true);
+          } else {
+            storeDecline(decline.message(), decline);
+          }
+        });
   }
 
   private TxnOptions createFollowUp(long age) {
