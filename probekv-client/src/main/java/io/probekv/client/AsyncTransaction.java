@@ -40,6 +40,10 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
   private final @Nullable LockPlanner lockPlanner;
 
   private @Nullable RequestFactory execution;
+
+  /** The values of {@link TransactionOptions#withInitialLocks}, or null until they are locked. */
+  private volatile @Nullable InitialLocks initialLocks;
+
   private int commitSlot;
   private boolean hasRead;
   private boolean ended;
@@ -311,17 +315,21 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
   }
 
   /**
-   * Locks the idempotency key {@code key} and decodes the reply, which ignores the buffered writes.
+   * Locks the idempotency key {@code key} with the initial locks, and decodes the reply. Its first
+   * value is that of {@code key}, without the buffered writes.
    */
   <T extends @Nullable Object> CompletableFuture<T> getStoredForUpdate(
       Key key, Function<TxnReply.Values, T> decoder) {
-    List<Key> keys = List.of(key);
+    List<Key> keys = InitialLocks.listKeys(key, options.initialLocks());
     return sendRead(
         keys.get(0).getSlot(),
         keys,
         (handle, begin) -> new TxnRequest.Read(handle, begin, true, keys),
         reply -> {
           attempt.markRecordLocked();
+          if (keys.size() > 1) {
+            initialLocks = new InitialLocks(keys, ((TxnReply.Values) reply).values());
+          }
           return decoder.apply((TxnReply.Values) reply);
         });
   }
@@ -342,12 +350,10 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
       attempt.commit(commitSlot, execution);
       return;
     }
-    List<Write> writes = buffer.getWrites();
-
-    if (writes.isEmpty() && !hasRead) {
+    if (!buffer.hasWrites() && !hasRead) {
       attempt.validate();
     } else {
-      attempt.commitBuffer(hasRead ? 0 : writes.get(0).key().getSlot(), buffer);
+      attempt.commitBuffer(hasRead ? 0 : buffer.getFirstKey().getSlot(), buffer);
     }
   }
 
@@ -358,12 +364,19 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
     }
     WriteBuffer.View view = buffer.createView(keys);
     requireUsable();
+    Function<Reply, T> replyDecoder =
+        reply -> decoder.apply(view.applyWrites(((TxnReply.Values) reply).values()));
+    InitialLocks locked = initialLocks;
+    Reply knownReply = locked == null ? null : locked.findReply(keys);
+    if (knownReply != null) {
+      return attempt.repeatRead(knownReply, replyDecoder);
+    }
     boolean exclusive = prepareLocks(keys, forUpdate || view.hasPendingAdd());
     return sendRead(
         keys.get(0).getSlot(),
         keys,
         (handle, begin) -> new TxnRequest.Read(handle, begin, exclusive, keys),
-        reply -> decoder.apply(view.applyWrites(((TxnReply.Values) reply).values())));
+        replyDecoder);
   }
 
   /** Takes the locks that must precede a read of {@code keys}, and returns if it is exclusive. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The retry loop: runs a function until an attempt commits, declines or cannot be retried. The
  * state changes only on the call's loop. Only the function may run elsewhere.
  */
-final class Call<T extends @Nullable Object> implements CallQueue.Entry {
+final class Call<T extends @Nullable Object> implements CallQueue.Entry, ClientLoop.ErrorHandler {
   private static final Reply.Failure CANCELLED =
       Reply.Failure.of(ErrorCode.ERR, "the call was cancelled");
 
@@ -165,7 +165,11 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
 
   private void scheduleFunction() {
     AsyncTransaction current = transaction;
-    functionExecutor.execute(() -> runFunction(current));
+    if (functionExecutor == loop && loop.getRuntime().isOnLoop()) {
+      runFunction(current);
+    } else {
+      functionExecutor.execute(() -> runFunction(current));
+    }
   }
 
   private void runFunction(AsyncTransaction current) {
@@ -214,8 +218,7 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
       functionFailure =
           new IllegalStateException("the function ended its transaction and then returned");
     }
-    ClientThreads.runOnCompletion(
-        attempt.getOutcome(), (committed, error) -> guardTask(() -> finishAttempt(attempt)).run());
+    attempt.runWhenEnded(() -> finishAttempt(attempt), this);
   }
 
   private void finishAttempt(TransactionAttempt attempt) {
@@ -277,18 +280,19 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry {
   }
 
   private void runOnLoop(Runnable task) {
-    loop.execute(guardTask(task));
+    loop.executeGuarded(task, this);
   }
 
   private Runnable guardTask(Runnable task) {
-    return loop.guardTask(
-        task,
-        error -> {
-          Reply.Failure failure = transaction.getAttempt().createInternalFailure(error);
-          stopCause = failure;
-          failCall(failure, error);
-          transaction.getAttempt().stop(failure);
-        });
+    return loop.guardTask(task, this);
+  }
+
+  @Override
+  public void handleError(Throwable error) {
+    Reply.Failure failure = transaction.getAttempt().createInternalFailure(error);
+    stopCause = failure;
+    failCall(failure, error);
+    transaction.getAttempt().stop(failure);
   }
 
   private void expire() {

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +25,11 @@ import org.jspecify.annotations.Nullable;
  * getters.
  */
 final class ClientLoop implements Executor {
+  /** Receives what a task throws. Without that, a caller would wait for its result forever. */
+  interface ErrorHandler {
+    void handleError(Throwable error);
+  }
+
   private static final long SHUTDOWN_DURATION_MS = 5_000;
   private static final long RECONNECT_INTERVAL_MS = 200;
 
@@ -98,18 +102,32 @@ final class ClientLoop implements Executor {
   }
 
   /**
-   * Returns a task that runs {@code task}, and passes anything that it throws to {@code onError}.
-   * Without that, the caller that waits for the task's result would wait forever.
+   * Returns a task that runs {@code task}, and passes anything that it throws to {@code handler}.
    */
-  Runnable guardTask(Runnable task, Consumer<Throwable> onError) {
-    return () -> {
-      try {
-        task.run();
-      } catch (Throwable e) {
-        runtime.reportError(e);
-        onError.accept(e);
-      }
-    };
+  Runnable guardTask(Runnable task, ErrorHandler handler) {
+    return () -> runGuarded(task, handler);
+  }
+
+  /** Like {@link #execute} with {@link #guardTask}. */
+  void executeGuarded(Runnable task, ErrorHandler handler) {
+    if (runtime.isOnLoop()) {
+      runGuarded(task, handler);
+    } else {
+      execute(guardTask(task, handler));
+    }
+  }
+
+  void runGuarded(Runnable task, ErrorHandler handler) {
+    try {
+      task.run();
+    } catch (Throwable e) {
+      reportError(e, handler);
+    }
+  }
+
+  void reportError(Throwable error, ErrorHandler handler) {
+    runtime.reportError(error);
+    handler.handleError(error);
   }
 
   long getNowMicros() {
@@ -184,7 +202,7 @@ final class ClientLoop implements Executor {
       return null;
     }
     int shardId = routingTable.getMap().findShard(slot).id();
-    String leaderAddress = routingTable.findLeaderAddress(slot);
+    String leaderAddress = routingTable.findShardLeaderAddress(shardId);
     Connection connection = leaderAddress == null ? null : getConnection(leaderAddress, shardId);
     if (connection == null || !connection.isResponsive()) {
       mapSuspected = true;
@@ -236,13 +254,13 @@ final class ClientLoop implements Executor {
   }
 
   private Connection getConnection(String address, int shardId) {
-    return endpointsByAddress
-        .computeIfAbsent(
-            address,
-            unused ->
-                new ServerEndpoint(
-                    runtime, address, options, clusterId, routingTable.getKnownEpoch()))
-        .selectConnection(shardId);
+    ServerEndpoint endpoint = endpointsByAddress.get(address);
+    if (endpoint == null) {
+      endpoint =
+          new ServerEndpoint(runtime, address, options, clusterId, routingTable.getKnownEpoch());
+      endpointsByAddress.put(address, endpoint);
+    }
+    return endpoint.selectConnection(shardId);
   }
 
   private List<Connection> listConnections() {

@@ -47,7 +47,11 @@ final class RoutingTable {
   }
 
   @Nullable String findLeaderAddress(int slot) {
-    return leaderAddressesByShard.get(map.findShard(slot).id());
+    return findShardLeaderAddress(map.findShard(slot).id());
+  }
+
+  @Nullable String findShardLeaderAddress(int shardId) {
+    return leaderAddressesByShard.get(shardId);
   }
 
   void recordLeader(int slot, int serverId) {

@@ -1,12 +1,10 @@
 package io.probekv.client;
 
-import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.RequestException;
-import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteBuffer;
 import io.probekv.protocol.client.CommitWindow;
 import io.probekv.protocol.client.Reply;
@@ -33,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * a <em>decline</em>, and is reported only after validation, because a deposed leader serves stale
  * reads.
  */
-final class TransactionAttempt implements ScanRecovery.Owner {
+final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHandler {
   /** How long after its deadline a commit waits for the coordinator to report its outcome. */
   private static final long OUTCOME_GRACE_MICROS = 250_000;
 
@@ -67,6 +65,7 @@ final class TransactionAttempt implements ScanRecovery.Owner {
   private @Nullable Connection connection;
   private @Nullable DirectLocks directLocks;
   private @Nullable ScanRecovery scanRecovery;
+  private @Nullable Runnable endTask;
   private long handle;
   private long firstRequestId;
   private long lastRequestId;
@@ -109,12 +108,16 @@ final class TransactionAttempt implements ScanRecovery.Owner {
     return retries.getRemainingMs(loop.getNowMicros());
   }
 
-  /** Returns the future that completes, on the loop, when the attempt ends. */
-  CompletableFuture<@Nullable Void> getOutcome() {
-    return outcome;
+  /** Runs {@code task} once the attempt has ended. Must be called at most once, on the loop. */
+  void runWhenEnded(Runnable task, ClientLoop.ErrorHandler handler) {
+    if (outcome.isDone()) {
+      loop.runGuarded(task, handler);
+    } else {
+      endTask = loop.guardTask(task, handler);
+    }
   }
 
-  /** Returns a copy of {@link #getOutcome} whose completion by the caller stops the attempt. */
+  /** Returns a future of the outcome whose completion by the caller stops the attempt. */
   CompletableFuture<@Nullable Void> createCancellableOutcome() {
     CompletableFuture<@Nullable Void> copy = outcome.copy();
     ClientThreads.runOnCompletion(copy, (committed, error) -> stop(ROLLED_BACK));
@@ -160,6 +163,14 @@ final class TransactionAttempt implements ScanRecovery.Owner {
     return queueRead(new Read<>(slot, factory, decoder, false));
   }
 
+  /** Like {@link #read}, for keys that the attempt has locked, and whose {@code values} it has. */
+  <T extends @Nullable Object> CompletableFuture<T> repeatRead(
+      Reply values, Function<Reply, T> decoder) {
+    Read<T> read = new Read<>(0, VALIDATION, decoder, false);
+    read.knownReply = values;
+    return queueRead(read);
+  }
+
   /** Locks {@code keys} exclusively, and holds later reads back until that is done. */
   @SuppressWarnings("FutureReturnValueIgnored") // The later reads report a failure.
   void lockBeforeLaterReads(List<Key> keys) {
@@ -187,10 +198,12 @@ final class TransactionAttempt implements ScanRecovery.Owner {
 
   /** Commits the operations of {@code buffer}, which must not change any more. */
   void commitBuffer(int slot, WriteBuffer buffer) {
-    List<Write> writes = buffer.getWrites();
-    List<Condition> conditions = buffer.getConditions();
+
     sentBuffer = buffer;
-    commit(slot, (handle, begin) -> new TxnRequest.Commit(handle, begin, writes, conditions));
+    commit(
+        slot,
+        (handle, begin) ->
+            new TxnRequest.Commit(handle, begin, buffer.getWrites(), buffer.getConditions()));
   }
 
   /** Ends the attempt without writes, and with success only if its reads were valid. */
@@ -221,10 +234,9 @@ final class TransactionAttempt implements ScanRecovery.Owner {
     CompletableFuture<@Nullable Void> released = new CompletableFuture<>();
     runOnLoop(
         () -> {
-          loop.guardTask(
-                  () -> releaseLocks(reply -> released.complete(null)),
-                  error -> released.complete(null))
-              .run();
+          loop.runGuarded(
+              () -> releaseLocks(reply -> released.complete(null)),
+              error -> released.complete(null));
           fail(ROLLED_BACK);
         });
     return released;
@@ -303,11 +315,16 @@ final class TransactionAttempt implements ScanRecovery.Owner {
   }
 
   private void runOnLoop(Runnable task) {
-    loop.execute(guardTask(task));
+    loop.executeGuarded(task, this);
   }
 
   private Runnable guardTask(Runnable task) {
-    return loop.guardTask(task, error -> fail(createInternalFailure(error)));
+    return loop.guardTask(task, this);
+  }
+
+  @Override
+  public void handleError(Throwable error) {
+    fail(createInternalFailure(error));
   }
 
   /** Stops the attempt at its deadline. Must be called on the loop. */
@@ -331,6 +348,9 @@ final class TransactionAttempt implements ScanRecovery.Owner {
     private long requestId;
     private @Nullable TxnRequest sentScan;
 
+    /** The reply, if no request is needed. */
+    private @Nullable Reply knownReply;
+
     Read(int slot, RequestFactory factory, Function<Reply, T> decoder, boolean isBarrier) {
       this.isBarrier = isBarrier;
       this.slot = slot;
@@ -344,6 +364,10 @@ final class TransactionAttempt implements ScanRecovery.Owner {
       if (outcome.isDone() || decline != null) {
         failWithAttempt();
         sendCommitIfReady();
+        return;
+      }
+      if (knownReply != null) {
+        completeRead(knownReply);
         return;
       }
       pendingReads.add(this);
@@ -377,7 +401,7 @@ final class TransactionAttempt implements ScanRecovery.Owner {
           && directLocks.trySend(
               read,
               Objects.requireNonNull(connection),
-              reply -> guardTask(() -> onDirectResult(reply)).run());
+              reply -> loop.runGuarded(() -> onDirectResult(reply), TransactionAttempt.this));
     }
 
     private void onDirectResult(@Nullable Reply reply) {
@@ -433,6 +457,10 @@ final class TransactionAttempt implements ScanRecovery.Owner {
         awaitsBarrier = false;
         List.copyOf(pendingReads).forEach(Read::send);
       }
+      completeRead(reply);
+    }
+
+    private void completeRead(Reply reply) {
       try {
         result.complete(decoder.apply(reply));
       } catch (RequestException e) {
@@ -539,7 +567,9 @@ final class TransactionAttempt implements ScanRecovery.Owner {
       callback.accept(ClientThreads.CLIENT_CLOSED);
       return null;
     }
-    Reply.Failure cause = sendFailure != null ? sendFailure : findSendFailure(connection, isFirst);
+    long nowMicros = isFirst ? loop.getNowMicros() : 0;
+    Reply.Failure cause =
+        sendFailure != null ? sendFailure : findSendFailure(connection, isFirst, nowMicros);
     if (cause != null) {
       sendFailure = cause;
 
@@ -553,21 +583,20 @@ final class TransactionAttempt implements ScanRecovery.Owner {
               ? options.toAttemptOptions(
                   retries.getAge(),
                   readsUncommitted,
-                  getRemainingMs(),
-                  retries.getRetryRemainingMs(loop.getNowMicros()))
+                  retries.getRemainingMs(nowMicros),
+                  retries.getRetryRemainingMs(nowMicros))
               : null);
     }
     return null;
   }
 
-  private Reply.@Nullable Failure findSendFailure(Connection selected, boolean isFirst) {
+  private Reply.@Nullable Failure findSendFailure(
+      Connection selected, boolean isFirst, long nowMicros) {
     if (selected.getCloseCause() != null) {
       return selected.getCloseCause();
     }
     if (isFirst) {
-      return selected
-          .getStartThrottle()
-          .findRefusal(loop.getNowMicros(), loop.getRuntime().getRandom());
+      return selected.getStartThrottle().findRefusal(nowMicros, loop.getRuntime().getRandom());
     }
     return selected.isResponsive()
         ? null
@@ -604,7 +633,11 @@ final class TransactionAttempt implements ScanRecovery.Owner {
   /** Ignores the replies of a transaction whose snapshot another has resumed. */
   private void deliverReply(long sentHandle, Consumer<Reply> callback, Reply reply) {
     if (sentHandle == handle) {
-      guardTask(() -> callback.accept(reply)).run();
+      try {
+        callback.accept(reply);
+      } catch (Throwable e) {
+        loop.reportError(e, this);
+      }
     }
   }
 
@@ -643,12 +676,19 @@ final class TransactionAttempt implements ScanRecovery.Owner {
     if (scanRecovery != null) {
       scanRecovery.stopKeepAlive();
     }
-    loop.guardTask(() -> releaseLocks(reply -> {}), error -> {}).run();
+    try {
+      releaseLocks(reply -> {});
+    } catch (Throwable e) {
+      loop.getRuntime().reportError(e);
+    }
     if (cause == null) {
       outcome.complete(null);
     } else {
       failure = new ProbeKvException(cause);
       outcome.completeExceptionally(failure);
+    }
+    if (endTask != null) {
+      endTask.run();
     }
     for (int i = 0; i < pendingReads.size(); i++) {
       pendingReads.get(i).failWithAttempt();

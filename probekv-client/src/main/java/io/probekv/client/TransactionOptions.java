@@ -2,6 +2,7 @@ package io.probekv.client;
 
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.IdempotencyRecord;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
@@ -9,6 +10,7 @@ import io.probekv.protocol.retry.RetryBudget;
 import io.probekv.protocol.retry.RetryPolicy;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ public final class TransactionOptions {
     Duration recordTtl = Duration.ZERO;
     @Nullable Instant recordExpiry;
     byte[] requestDigest = IdempotencyRecord.NO_DIGEST;
+    List<Key> initialLocks = List.of();
     Consumer<ProbeKvException> abortListener = failure -> {};
 
     @Override
@@ -154,6 +157,16 @@ public final class TransactionOptions {
     return copyWith(v -> v.requestDigest = value.clone());
   }
 
+  /**
+   * Makes {@code runIdempotent} lock and read up to 64 {@code keys} exclusively, in the same round
+   * trip as its record. The function's reads of these keys then need none. Other calls ignore it.
+   */
+  public TransactionOptions withInitialLocks(Key... keys) {
+    Arguments.requireRange("initialLocks count", keys.length, 0, InitialLocks.MAX_KEY_COUNT);
+    List<Key> copiedKeys = List.of(keys);
+    return copyWith(v -> v.initialLocks = copiedKeys);
+  }
+
   /** Sets the listener of every failed attempt. It runs on an event loop, and must not block. */
   public TransactionOptions withAbortListener(Consumer<ProbeKvException> value) {
     Objects.requireNonNull(value, "abortListener");
@@ -204,6 +217,10 @@ public final class TransactionOptions {
 
   public @Nullable Instant recordExpiry() {
     return values.recordExpiry;
+  }
+
+  public List<Key> initialLocks() {
+    return values.initialLocks;
   }
 
   public Consumer<ProbeKvException> abortListener() {

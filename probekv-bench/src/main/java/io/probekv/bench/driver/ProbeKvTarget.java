@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class ProbeKvTarget implements Target {
   private static final TransactionOptions IDEMPOTENT =
       TransactionOptions.DEFAULT.withIdempotent(true);
+  private static final TransactionOptions IDEMPOTENT_WITH_TTL =
+      IDEMPOTENT.withRecordTtl(RecordId.IDEMPOTENT_TTL);
+
   private final ProbeKvClient client;
   private final Accounts accounts;
 
@@ -30,7 +33,8 @@ public final class ProbeKvTarget implements Target {
   public <T> CompletableFuture<T> runTransaction(
       Options options, Function<TargetTransaction, CompletableFuture<T>> body) {
     return client.runTransactionAsync(
-        convertOptions(options), transaction -> body.apply(new Attempt(accounts, transaction)));
+        convertOptions(IDEMPOTENT, options),
+        transaction -> body.apply(new Attempt(accounts, transaction)));
   }
 
   @Override
@@ -40,19 +44,23 @@ public final class ProbeKvTarget implements Target {
     body.accept(
         new KeyWriter(accounts, write -> JavaOperations.appendOperation(operations, write)));
     return client.executeAsync(
-        accounts.formatIdempotencyKey(recordId), convertOptions(options), operations);
+        accounts.formatIdempotencyKey(recordId), convertOptions(IDEMPOTENT, options), operations);
   }
 
   @Override
   public CompletableFuture<byte[]> runIdempotent(
       Options options,
       RecordId recordId,
+      boolean locksPayer,
       Function<TargetTransaction, CompletableFuture<byte[]>> body) {
+    TransactionOptions converted =
+        convertOptions(IDEMPOTENT_WITH_TTL, options)
+            .withRequestDigest(RecordId.encodeDigest(recordId.number()));
     return client.runIdempotentAsync(
         accounts.formatRecordKey(recordId),
-        convertOptions(options)
-            .withRecordTtl(RecordId.IDEMPOTENT_TTL)
-            .withRequestDigest(RecordId.encodeDigest(recordId.number())),
+        locksPayer
+            ? converted.withInitialLocks(accounts.getBalanceKey(recordId.payerId()))
+            : converted,
         transaction -> body.apply(new Attempt(accounts, transaction)));
   }
 
@@ -75,9 +83,9 @@ public final class ProbeKvTarget implements Target {
   @Override
   public void close() {}
 
-  private static TransactionOptions convertOptions(Options options) {
+  private static TransactionOptions convertOptions(TransactionOptions base, Options options) {
     TransactionOptions converted =
-        IDEMPOTENT.withLabel(options.label()).withAbortListener(options.abortListener());
+        base.withLabel(options.label()).withAbortListener(options.abortListener());
     return options.lockTimeoutMs() > 0
         ? converted.withLockTimeout(Duration.ofMillis(options.lockTimeoutMs()))
         : converted;

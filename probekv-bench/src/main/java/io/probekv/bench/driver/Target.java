@@ -41,11 +41,13 @@ public interface Target extends AutoCloseable {
 
   /**
    * Runs {@code body} at most once per {@code recordId}, with the same retries, and stores its
-   * result as the record for {@link RecordId#IDEMPOTENT_TTL}. This is an optional operation.
+   * result as the record for {@link RecordId#IDEMPOTENT_TTL}. If {@code locksPayer}, the body
+   * starts by locking the balance of the record's payer. This is an optional operation.
    */
   default CompletableFuture<byte[]> runIdempotent(
       Options options,
       RecordId recordId,
+      boolean locksPayer,
       Function<TargetTransaction, CompletableFuture<byte[]>> body) {
     throw new UnsupportedOperationException(getClass().getSimpleName() + " has no runIdempotent");
   }

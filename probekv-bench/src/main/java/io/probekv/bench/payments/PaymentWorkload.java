@@ -138,6 +138,7 @@ public final class PaymentWorkload implements ArrivalHandler {
         .runIdempotent(
             options,
             payment.recordId,
+            payment.lockedCount > 0 && payment.getAccountId(0) == payment.recordId.payerId(),
             transaction ->
                 new PaymentAttempt(payment, transaction, recorder)
                     .runAttempt()

@@ -101,6 +101,7 @@ final class InMemoryTarget implements Target, Dataset {
   public CompletableFuture<byte[]> runIdempotent(
       Options options,
       RecordId recordId,
+      boolean locksPayer,
       Function<TargetTransaction, CompletableFuture<byte[]>> body) {
     return runTransaction(
         options,

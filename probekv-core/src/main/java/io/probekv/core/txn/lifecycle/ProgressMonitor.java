@@ -30,15 +30,18 @@ public final class ProgressMonitor {
   private int uncheckedTickCount;
   private int checkedCallCount;
 
+  /** The transactions before this sequence began before the previous tick. */
+  private long previousTickSequence;
+
   public ProgressMonitor(TransactionTable table) {
     this.context = table.getContext();
     this.table = table;
   }
 
-  /**
-   * Most transactions end within one tick, and no timeout is shorter. StartQueue is in start order.
-   */
+  /** Most transactions end within one tick, and no timeout is shorter. */
   public void checkOldTransactions() {
+    long endSequence = previousTickSequence;
+    previousTickSequence = table.getNextSequence();
     int tickCount =
         Math.max(
             table.getAdmittedCount() / TRANSACTIONS_PER_TICK, checkedCallCount / CALLS_PER_TICK);
@@ -47,15 +50,11 @@ public final class ProgressMonitor {
     }
     uncheckedTickCount = 0;
     checkedCallCount = 0;
-    table
-        .streamAdmitted()
-        .takeWhile(transaction -> transaction.getElapsedMs() >= TICK_MS)
-        .toList()
-        .forEach(this::checkProgress);
+    table.listAdmittedBefore(endSequence).forEach(this::checkProgress);
   }
 
   public void checkAllTransactions() {
-    table.streamAdmitted().toList().forEach(this::checkProgress);
+    table.streamAdmitted().forEach(this::checkProgress);
   }
 
   private void checkProgress(Transaction transaction) {

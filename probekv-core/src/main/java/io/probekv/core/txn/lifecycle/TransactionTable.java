@@ -5,12 +5,12 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.core.txn.context.CoordinatorContext;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.SequenceMap;
 import io.probekv.protocol.TransactionReport;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +23,7 @@ public final class TransactionTable {
 
   private final CoordinatorContext context;
   private final StartQueue startQueue;
-  private final Long2ObjectLinkedOpenHashMap<Transaction> admittedBySequence =
-      new Long2ObjectLinkedOpenHashMap<>(1024);
+  private final SequenceMap<Transaction> admittedBySequence = new SequenceMap<>();
   private final long incarnation;
   private long nextSequence = 1;
 
@@ -46,9 +45,19 @@ public final class TransactionTable {
     return admittedBySequence.size();
   }
 
-  /** Returns the admitted transactions in the order of their admission. */
+  /** Returns a copy of the admitted transactions, oldest first. */
   public Stream<Transaction> streamAdmitted() {
-    return admittedBySequence.values().stream();
+    return admittedBySequence.listValues().stream();
+  }
+
+  /** Returns the sequence of the next transaction that begins. */
+  long getNextSequence() {
+    return nextSequence;
+  }
+
+  /** Lists the admitted transactions that began before the one with {@code endSequence}. */
+  List<Transaction> listAdmittedBefore(long endSequence) {
+    return admittedBySequence.listValuesBelow(endSequence);
   }
 
   /** Returns the admitted transaction {@code txnId}, or null. */
@@ -96,7 +105,7 @@ public final class TransactionTable {
 
   void admitTransaction(Transaction transaction) {
     if (context.labelLimits().tryAdmit(transaction.getLabel(), context.loop().getMonotonicMs())) {
-      admittedBySequence.put(transaction.getTxnId().sequence(), transaction);
+      admittedBySequence.add(transaction.getTxnId().sequence(), transaction);
       transaction.onAdmitted();
     } else {
       transaction.abort(
