@@ -45,12 +45,11 @@ public final class Limits {
 
   /** Returns a message that names the first limit that {@code write} exceeds, or null. */
   public static @Nullable String checkWrite(Write write) {
+    if (write instanceof Write.Put put && put.kind() == null) {
+      return "cannot encode a put whose kind is null";
+    }
     return write instanceof Write.Put put
-        ? checkWrite(
-            put.key(),
-            put.kind() != null && put.kind().isStriped(),
-            put.value().length,
-            put.ttlMs())
+        ? checkWrite(put.key(), put.kind().isStriped(), put.value().length, put.ttlMs())
         : checkWrite(write.key(), write.asAddStripes() != null, 0, 0);
   }
 
