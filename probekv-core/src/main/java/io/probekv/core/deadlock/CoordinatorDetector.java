@@ -55,15 +55,22 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
 
   /** Records a shard's report that a direct request of {@code txn} is in a lock queue. */
   public void onDirectWaitStarted(TrackedTransaction txn, int shardId) {
-    if (onWaitStarted(txn, WaitEdge.DIRECT_WAIT_ID, shardId) != null) {
+    txn.putOtherWait(WaitEdge.DIRECT_WAIT_ID, shardId);
+    if (txn.isBlocker) {
       startProbe(txn, txn.probePriority);
     }
+  }
+
+  /** Like {@link #onWaitEnded}, for the direct wait of {@code txn}, if it has one. */
+  public void onDirectWaitEnded(TrackedTransaction txn, boolean blocksOthers) {
+    txn.removeOtherWait(WaitEdge.DIRECT_WAIT_ID);
+    onWaitEnded(txn, blocksOthers);
   }
 
   /** Records that the later waits of {@code txn} are prepares. */
   public void onCommitStarted(TrackedTransaction txn) {
     txn.hasSentPrepares = true;
-    txn.removePendingWait(WaitEdge.DIRECT_WAIT_ID);
+    txn.removeOtherWait(WaitEdge.DIRECT_WAIT_ID);
     retractIntents(txn);
   }
 
@@ -81,7 +88,7 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
 
   /** Returns whether {@code waitId} names intents of {@code txn} that are not retracted. */
   public boolean hasAnnouncedIntents(TrackedTransaction txn, int waitId) {
-    return txn.intentWaits != null && txn.intentWaits.findWait(waitId) != null;
+    return IntentAnnouncer.hasIntents(txn, waitId);
   }
 
   /** Records a shard's report that the call {@code waitId} is in a lock queue. */
@@ -110,7 +117,6 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
    */
   public void onTransactionEnded(TrackedTransaction txn) {
     txn.isDetectionEnded = true;
-
     validator.cancelValidations(txn.getTxnId());
   }
 

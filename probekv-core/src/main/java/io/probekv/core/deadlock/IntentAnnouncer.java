@@ -80,8 +80,8 @@ final class IntentAnnouncer {
         (shardId, shardIntents) -> {
           int waitId =
               state.waitIdsByShard.computeIfAbsent(
-                  shardId.intValue(),
-                  (int unused) -> addIntentWait(txn, --state.lastWaitId, shardId));
+                  shardId.intValue(), (int unused) -> --state.lastWaitId);
+          txn.putOtherWait(waitId, shardId).isReportedQueued = true;
           addAnnouncement(
               shardId,
               new LockIntent.Announcement(
@@ -94,21 +94,14 @@ final class IntentAnnouncer {
         });
   }
 
-  /** Returns {@code waitId}. */
-  private static int addIntentWait(TrackedTransaction txn, int waitId, int shardId) {
-    PendingWait wait = new PendingWait(waitId, shardId, /* isLockWait= */ true);
-    wait.isReportedQueued = true;
-    if (txn.intentWaits == null) {
-      txn.intentWaits = new WaitList<>();
-    }
-    txn.intentWaits.addWait(wait);
-    return waitId;
+  static boolean hasIntents(TrackedTransaction txn, int waitId) {
+    return txn.intentState != null && txn.intentState.waitIdsByShard.containsValue(waitId);
   }
 
   /** Invalidates the edges of the announced intents of {@code txn}. They expire at their shards. */
   static void retractIntents(TrackedTransaction txn) {
     if (txn.intentState != null) {
-      txn.intentWaits = null;
+      txn.intentState.waitIdsByShard.values().forEach((int waitId) -> txn.removeOtherWait(waitId));
       txn.intentState.waitIdsByShard.clear();
     }
   }

@@ -1,6 +1,6 @@
 package io.probekv.core.deadlock;
 
-/** One unanswered call of a transaction, or its intents on one shard. */
+/** One unanswered call of a transaction, its direct wait, or its intents on one shard. */
 public class PendingWait {
   final int waitId;
   final int shardId;

@@ -14,8 +14,8 @@ public class TrackedTransaction {
   private final String label;
   private final WaitList<?> calls;
 
-  /** Null unless it has announced intents. */
-  @Nullable WaitList<PendingWait> intentWaits;
+  /** Its intents and its direct wait, or null until it has had one. */
+  private @Nullable WaitList<PendingWait> otherWaits;
 
   boolean isBlocker;
   boolean hasSentPrepares;
@@ -91,11 +91,11 @@ public class TrackedTransaction {
     return inheritedAge.selectOlder(previousInheritedAge);
   }
 
-  /** Counts its lock waits and intents. None counts once its detection has ended. */
+  /** Counts its waits for locks. None counts once its detection has ended. */
   final int countPendingWaits() {
     return isDetectionEnded
         ? 0
-        : calls.getLockWaitCount() + (intentWaits == null ? 0 : intentWaits.size());
+        : calls.getLockWaitCount() + (otherWaits == null ? 0 : otherWaits.size());
   }
 
   final boolean isWaiting() {
@@ -106,7 +106,7 @@ public class TrackedTransaction {
   final List<PendingWait> listPendingWaits() {
     List<PendingWait> waits = new ArrayList<>();
     if (!isDetectionEnded) {
-      waits.addAll(intentWaits == null ? List.of() : intentWaits);
+      waits.addAll(otherWaits == null ? List.of() : otherWaits);
       for (int i = calls.size() - 1; i >= 0; i--) {
         if (calls.get(i).isLockWait) {
           waits.add(calls.get(i));
@@ -118,9 +118,27 @@ public class TrackedTransaction {
 
   final @Nullable PendingWait findPendingWait(int waitId) {
     PendingWait wait = calls.findWait(waitId);
-    if (wait == null && intentWaits != null) {
-      wait = intentWaits.findWait(waitId);
+    if (wait == null && otherWaits != null) {
+      wait = otherWaits.findWait(waitId);
     }
     return isDetectionEnded || wait == null || !wait.isLockWait ? null : wait;
+  }
+
+  /** Records a wait that is no call, and replaces any with the same id. */
+  final PendingWait putOtherWait(int waitId, int shardId) {
+    removeOtherWait(waitId);
+    PendingWait wait = new PendingWait(waitId, shardId, /* isLockWait= */ true);
+    otherWaits = otherWaits == null ? new WaitList<>() : otherWaits;
+    otherWaits.addWait(wait);
+    return wait;
+  }
+
+  final void removeOtherWait(int waitId) {
+    if (otherWaits != null) {
+      PendingWait wait = otherWaits.findWait(waitId);
+      if (wait != null) {
+        otherWaits.removeWait(wait);
+      }
+    }
   }
 }

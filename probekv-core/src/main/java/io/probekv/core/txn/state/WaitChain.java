@@ -61,7 +61,7 @@ public final class WaitChain {
   public void onReadStarted() {
     // The report of the direct wait's end may have been lost.
     directShardId = 0;
-    context.detector().onWaitEnded(transaction, WaitEdge.DIRECT_WAIT_ID, false);
+    context.detector().onDirectWaitEnded(transaction, false);
     checkWaitDepth();
   }
 
@@ -93,7 +93,7 @@ public final class WaitChain {
       }
       checkWaitDepth();
     } else {
-      context.detector().onWaitEnded(transaction, wait.blocksOthers());
+      context.detector().onDirectWaitEnded(transaction, wait.blocksOthers());
       abortVictims();
     }
   }
