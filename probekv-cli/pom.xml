@@ -53,7 +53,7 @@
               <goal>unpack-dependencies</goal>
             </goals>
             <configuration>
-              <includeArtifactIds>rocksdbjni,netty-transport-native-epoll,zstd-jni</includeArtifactIds>
+              <includeArtifactIds>rocksdbjni,netty-transport-native-epoll,netty-tcnative-boringssl-static,zstd-jni</includeArtifactIds>
               <includes>librocksdbjni-linux64*.so,librocksdbjni-linux-aarch64*.so,META-INF/native/*.so,linux/amd64/*.so,linux/aarch64/*.so</includes>
               <outputDirectory>${project.build.directory}/native</outputDirectory>
               <fileMappers>

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.cli.cluster.LocalServer;
@@ -340,6 +341,7 @@ final class SecureClusterTest {
   private static SSLContext createAnonymousContext() throws IOException {
     return ((JdkSslContext)
             SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
                 .trustManager(directory.resolve("server/ca.crt").toFile())
                 .build())
         .context();

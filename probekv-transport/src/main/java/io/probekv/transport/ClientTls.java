@@ -1,6 +1,7 @@
 package io.probekv.transport;
 
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
@@ -21,16 +22,20 @@ public final class ClientTls {
    * Reads the PEM files {@code ca.crt}, {@code tls.crt} and {@code tls.key} in {@code directory}.
    */
   public static JdkSslContext loadContext(Path directory) {
+    return (JdkSslContext) createContext(directory, SslProvider.JDK);
+  }
+
+  /** Like {@link #loadContext}, with any {@code provider}. */
+  public static SslContext createContext(Path directory, SslProvider provider) {
     try {
-      return (JdkSslContext)
-          SslContextBuilder.forClient()
-              .sslProvider(SslProvider.JDK)
-              .protocols(PROTOCOL)
-              .trustManager(PemFiles.openStream(directory.resolve("ca.crt")))
-              .keyManager(
-                  PemFiles.openStream(directory.resolve("tls.crt")),
-                  PemFiles.openStream(directory.resolve("tls.key")))
-              .build();
+      return SslContextBuilder.forClient()
+          .sslProvider(provider)
+          .protocols(PROTOCOL)
+          .trustManager(PemFiles.openStream(directory.resolve("ca.crt")))
+          .keyManager(
+              PemFiles.openStream(directory.resolve("tls.crt")),
+              PemFiles.openStream(directory.resolve("tls.key")))
+          .build();
     } catch (IOException | IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "cannot load the credentials in " + directory + ": " + e, e);

@@ -6,6 +6,8 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Collectors;
 
 /** Reads PEM files without the byte order marks and spaces that editors add and parsers refuse. */
@@ -22,6 +24,19 @@ public final class PemFiles {
         .lines()
         .map(String::strip)
         .collect(Collectors.joining("\n", "", "\n"));
+  }
+
+  /**
+   * Returns the contents of the credential files in {@code directory}, to detect a change. A
+   * missing file is empty.
+   */
+  public static List<String> readContents(Path directory) throws IOException {
+    List<String> contents = new ArrayList<>();
+    for (String name : List.of("ca.crt", "tls.crt", "tls.key")) {
+      Path file = directory.resolve(name);
+      contents.add(Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "");
+    }
+    return contents;
   }
 
   public static InputStream openStream(Path file) throws IOException {

@@ -3,7 +3,7 @@ package io.probekv.server.security;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.probekv.core.auth.Grant;
 import io.probekv.core.auth.PasswordVerifier;
@@ -124,15 +124,14 @@ public final class Authenticator implements PasswordVerifier {
   }
 
   /** Returns the context of connections to other servers, or null without TLS. */
-  public @Nullable JdkSslContext getDialContext() {
+  public @Nullable SslContext getDialContext() {
     return watcher == null ? null : getCredentials().dialContext();
   }
 
   /** Returns the options for a request to another server, with the current credentials. */
   public ConnectionOptions createConnectionOptions() {
-    JdkSslContext dialContext = getDialContext();
     return ConnectionOptions.DEFAULT.withSslContext(
-        dialContext == null ? null : dialContext.context());
+        watcher == null ? null : getCredentials().clientContext().context());
   }
 
   /** Makes an accepted connection use TLS, if the server does. */

@@ -1,6 +1,7 @@
 package io.probekv.server.security;
 
 import io.probekv.protocol.Printable;
+import io.probekv.transport.PemFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,7 +35,7 @@ final class CredentialWatcher {
   CredentialWatcher(Path directory, String host) throws IOException {
     this.directory = directory;
     this.host = host;
-    loadedContents = ServerCredentials.readContents(directory);
+    loadedContents = PemFiles.readContents(directory);
     checkedContents = loadedContents;
     polledContents = loadedContents;
     credentials = ServerCredentials.loadFrom(directory);
@@ -81,7 +82,7 @@ final class CredentialWatcher {
       checkCurrentCredentials();
     }
     try {
-      List<String> contents = ServerCredentials.readContents(directory);
+      List<String> contents = PemFiles.readContents(directory);
       boolean isStable = contents.equals(polledContents);
       polledContents = contents;
       if (contents.equals(loadedContents)) {

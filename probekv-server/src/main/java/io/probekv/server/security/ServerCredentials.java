@@ -2,27 +2,28 @@ package io.probekv.server.security;
 
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.probekv.core.auth.Role;
 import io.probekv.transport.ClientTls;
 import io.probekv.transport.PemFiles;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.Principal;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import org.jspecify.annotations.Nullable;
@@ -30,17 +31,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * The certificates and the key in a server's {@code --tls-dir} at one time.
  *
+ * @param dialContext for connections to peers
+ * @param clientContext for the server's requests through the client library
  * @param expirySeconds the Unix time at which the server's certificate or one of its issuers
  *     expires
  */
 record ServerCredentials(
     SslContext acceptContext,
-    JdkSslContext dialContext,
+    SslContext dialContext,
+    JdkSslContext clientContext,
     List<X509Certificate> chain,
     List<X509Certificate> authorities,
     long expirySeconds) {
-  private static final List<String> FILE_NAMES = List.of("ca.crt", "tls.crt", "tls.key");
-
   static ServerCredentials loadFrom(Path directory) throws IOException {
     Path certificateFile = directory.resolve("tls.crt");
     Path keyFile = directory.resolve("tls.key");
@@ -56,16 +58,19 @@ record ServerCredentials(
         break;
       }
     }
-    JdkSslContext dialContext = ClientTls.loadContext(directory);
+    JdkSslContext clientContext = ClientTls.loadContext(directory);
     requireMatchingKey(certificateFile, keyFile);
+    SslProvider provider = selectProvider(chain, authorities);
     return new ServerCredentials(
         SslContextBuilder.forServer(
                 PemFiles.openStream(certificateFile), PemFiles.openStream(keyFile))
+            .sslProvider(provider)
             .trustManager(PemFiles.openStream(authorityFile))
             .clientAuth(ClientAuth.OPTIONAL)
             .protocols("TLSv1.3")
             .build(),
-        dialContext,
+        ClientTls.createContext(directory, provider),
+        clientContext,
         chain,
         authorities,
         expiryMs / 1000);
@@ -88,7 +93,7 @@ record ServerCredentials(
         .equals(Role.SERVER.getLabel())) {
       return "tls.crt is not a server's certificate: its subject lacks OU=server";
     }
-    String failure = TrialHandshake.findFailure(dialContext, acceptContext, host);
+    String failure = TrialHandshake.findFailure(clientContext, acceptContext, host);
     return failure == null
         ? null
         : "ca.crt does not verify tls.crt for host " + host + ": " + failure;
@@ -124,14 +129,21 @@ record ServerCredentials(
     }
   }
 
-  /** Returns the contents of the files, to detect a change. A missing file is empty. */
-  static List<String> readContents(Path directory) throws IOException {
-    List<String> contents = new ArrayList<>();
-    for (String name : FILE_NAMES) {
-      Path file = directory.resolve(name);
-      contents.add(Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "");
-    }
-    return contents;
+  /**
+   * Prefers BoringSSL, whose records and handshakes take a fraction of the JDK's CPU time. It lacks
+   * the JDK's rarer signature algorithms, and has no library for some platforms.
+   */
+  private static SslProvider selectProvider(
+      List<X509Certificate> chain, List<X509Certificate> authorities) {
+    boolean hasCommonKeys =
+        Stream.concat(chain.stream(), authorities.stream())
+            .map(X509Certificate::getPublicKey)
+            .allMatch(
+                key ->
+                    key instanceof ECPublicKey curve
+                        ? curve.getParams().getOrder().bitLength() <= 384
+                        : key.getAlgorithm().equals("RSA"));
+    return hasCommonKeys && OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
   }
 
   /** Returns the one of {@code authorities} that signed a certificate of {@code chain}, or null. */
@@ -174,10 +186,12 @@ record ServerCredentials(
         TrialHandshake.findFailure(
             SslContextBuilder.forClient()
                 .keyManager(PemFiles.openStream(certificateFile), PemFiles.openStream(keyFile))
+                .sslProvider(SslProvider.JDK)
                 .trustManager(InsecureTrustManagerFactory.INSTANCE)
                 .build(),
             SslContextBuilder.forServer(
                     PemFiles.openStream(certificateFile), PemFiles.openStream(keyFile))
+                .sslProvider(SslProvider.JDK)
                 .trustManager(InsecureTrustManagerFactory.INSTANCE)
                 .build(),
             null);

@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.IdentityCipherSuiteFilter;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.probekv.core.auth.Grant;
 import io.probekv.core.auth.Role;
+import io.probekv.transport.ReloadingSslContext;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +23,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.util.List;
+import javax.net.ssl.SSLEngine;
 import org.bouncycastle.asn1.DERBitString;
 import org.bouncycastle.asn1.pkcs.PKCSObjectIdentifiers;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
@@ -66,6 +72,40 @@ final class AuthenticatorTest {
         CredentialDirectory.create(root.resolve("foreign"), List.of("db1"));
     foreign.addUser("bob", Role.ADMIN);
     foreignDirectory = foreign.getServerDirectory();
+  }
+
+  @Test
+  void clientUsesRenewedFilesAndKeepsItsCredentialsWhileTheyAreIncomplete() throws IOException {
+    SslContext server = ServerCredentials.loadFrom(foreignDirectory).acceptContext();
+    SslContext client =
+        new JdkSslContext(
+            new ReloadingSslContext(directory),
+            true,
+            null,
+            IdentityCipherSuiteFilter.INSTANCE,
+            null,
+            ClientAuth.NONE,
+            null,
+            false);
+    assertThat(TrialHandshake.findFailure(client, server, "db1")).isNotNull();
+
+    copyFiles(foreignDirectory, "ca.crt", "tls.crt", "tls.key");
+    assertThat(TrialHandshake.findFailure(client, server, "db1")).isNull();
+
+    Files.writeString(directory.resolve("tls.key"), "");
+    assertThat(TrialHandshake.findFailure(client, server, "db1")).isNull();
+  }
+
+  @Test
+  void peerConnectionsVerifyTheHostName() throws IOException {
+    ServerCredentials loaded = ServerCredentials.loadFrom(directory);
+    SSLEngine engine = loaded.dialContext().newEngine(ByteBufAllocator.DEFAULT, "db2", 7400);
+
+    assertThat(engine.getSSLParameters().getEndpointIdentificationAlgorithm()).isEqualTo("HTTPS");
+    assertThat(TrialHandshake.findFailure(loaded.dialContext(), loaded.acceptContext(), "db1"))
+        .isNull();
+    assertThat(TrialHandshake.findFailure(loaded.dialContext(), loaded.acceptContext(), "db2"))
+        .isNotNull();
   }
 
   @Test
