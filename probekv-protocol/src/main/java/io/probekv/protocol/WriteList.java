@@ -113,6 +113,18 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
     return index.length / FIELD_COUNT;
   }
 
+  /** Returns the highest slot of the keys, or 0. It uses {@code cursor} for uncomputed ones. */
+  public int getMaxSlot(WriteCursor cursor) {
+    int maxSlot = 0;
+    for (int i = 0; i < size(); i++) {
+      int markedSlot = index[i * FIELD_COUNT + SLOT];
+      maxSlot =
+          Math.max(
+              maxSlot, markedSlot != 0 ? markedSlot & ~HAS_SLOT : cursor.moveTo(this, i).getSlot());
+    }
+    return maxSlot;
+  }
+
   /** Returns the sum of {@link Write#getSizeBytes}. */
   public long getSizeBytes() {
     return sizeBytes;

@@ -10,6 +10,7 @@ public enum SeedRange {
   REFUSED_CONNECTIONS(0, "0 modulo 4", "Blocked links refuse connections"),
   UNSYNCHRONIZED_CLOCKS(4, "4 to 7 modulo 8", "No clock synchronization"),
   STRIPES(8, "8 to 15 modulo 16", "Counters gain and lose stripes"),
+  FORCED_WAITS(150_000, "150000 to 199999 modulo 250000", "Uncontended lock requests wait"),
   ATTEMPTS(250_000, "250000 to 499999 modulo 10^6, positive", "Faults between a commit's attempts"),
   FEED(500_000, "500000 to 749999 modulo 10^6", "Change feed, backup and slow scans"),
   TIMESTAMPS(750_000, "750000 to 999999 modulo 10^6, positive", "Clock steps and late TTL changes"),
@@ -48,6 +49,7 @@ public enum SeedRange {
       case UNSYNCHRONIZED_CLOCKS -> Math.floorMod(seed, 8) >= firstSeed;
       case STRIPES -> Math.floorMod(seed, 16) >= firstSeed || SLOW_COORDINATORS.containsSeed(seed);
       case ATTEMPTS, TIMESTAMPS -> seed > 0 && quarterStart == firstSeed;
+      case FORCED_WAITS -> Math.floorMod(seed, 250_000L) / 50_000 * 50_000 == firstSeed;
       case FEED -> quarterStart == firstSeed;
       case SLOW_COORDINATORS, REPEATS -> seed / firstSeed == 1;
       case ACCEPTED_LOSS, INTERRUPTED_LOSS -> seed >= firstSeed && seed < EARLY_RELEASE.firstSeed;

@@ -8,6 +8,7 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.peer.EpochMessage;
 import io.probekv.protocol.peer.PeerMessage;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
@@ -30,6 +31,7 @@ public final class SimLoop implements Loop {
   private final ArrayDeque<Runnable> input = new ArrayDeque<>();
   private final ArrayDeque<Runnable> turnEndTasks = new ArrayDeque<>();
   private final ArrayDeque<Envelope> output = new ArrayDeque<>();
+  private final double forcedWaitProbability;
   private MessageHandler handler = (from, message) -> {};
   private CpuModel cpu = CpuModel.INFINITE;
   private boolean turnScheduled;
@@ -44,6 +46,10 @@ public final class SimLoop implements Loop {
     this.process = process;
     this.index = index;
     this.random = simulator.getRandom().split();
+    this.forcedWaitProbability =
+        SeedRange.FORCED_WAITS.containsSeed(simulator.getSeed())
+            ? simulator.drawElement(List.of(0.02, 0.2, 0.9))
+            : 0;
   }
 
   /** Starts a process with one loop and no peers, for a client or for a single component. */
@@ -53,6 +59,11 @@ public final class SimLoop implements Loop {
 
   public void setMessageHandler(MessageHandler handler) {
     this.handler = handler;
+  }
+
+  @Override
+  public boolean shouldForceWait() {
+    return simulator.drawBoolean(forcedWaitProbability);
   }
 
   public void setCpuModel(CpuModel cpu) {

@@ -1,9 +1,10 @@
 package io.probekv.core.collection;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.KeyView;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
 import java.util.AbstractMap;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +17,17 @@ public final class FilteredKeyMap<V> extends AbstractMap<Key, V> {
   private static final int WORD_COUNT = 256;
   private static final int BIT_INDEX_WIDTH = 6;
 
-  private final Map<Key, V> entries = new LinkedHashMap<>();
+  private final Map<Key, V> entries =
+      new Object2ObjectLinkedOpenCustomHashMap<>(KeyStrategy.INSTANCE);
   private final long[] words = new long[WORD_COUNT];
 
   /** The keys in the filter, which keeps removed ones until it is rebuilt. */
   private int filterKeyCount;
+
+  /** Like {@link #get}, for a key that may be part of a buffer. */
+  public @Nullable V findValue(KeyView key) {
+    return get(key);
+  }
 
   @Override
   public @Nullable V get(Object key) {
@@ -66,7 +73,7 @@ public final class FilteredKeyMap<V> extends AbstractMap<Key, V> {
   }
 
   private boolean mayContain(Object key) {
-    return mayContainHash(((Key) key).hashCode());
+    return mayContainHash(((KeyView) key).getKeyHash());
   }
 
   /** Returns false only if no key has {@code hash}. */

@@ -178,6 +178,9 @@ final class GrantScheduler {
       boolean requiresFreeLock) {
     loop.recordKeyWork(1);
     int lockId = slots.findOrAddSlot(key);
+    if (loop.shouldForceWait()) {
+      slots.inflateSlot(lockId);
+    }
     int holdId = holds.findHold(lockId, owner);
     boolean isUpgrade = holdId != NONE;
     if (isUpgrade && holds.coversMode(holdId, requestedMode)) {

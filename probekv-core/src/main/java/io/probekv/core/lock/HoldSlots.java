@@ -22,6 +22,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
  * A lock's holds are linked in grant order, and an owner's newest first. The mode of a hold can
  * only rise, to {@code EXCLUSIVE}.
  */
+@SuppressWarnings("EnumOrdinal") // A mode is stored only in memory.
 final class HoldSlots {
   private static final int LOCK_ID = 0;
   private static final int OWNER_ID = 4;

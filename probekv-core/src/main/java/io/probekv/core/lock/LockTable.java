@@ -2,7 +2,9 @@ package io.probekv.core.lock;
 
 import static io.probekv.core.collection.RecordPool.NONE;
 
+import io.probekv.core.collection.LazyLists;
 import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.KeyView;
 import io.probekv.protocol.LockMode;
@@ -41,7 +43,7 @@ public final class LockTable<O extends LockOwner> {
   }
 
   /** Stands for the value of a key on which an add must become exclusive. */
-  public static final long NO_COUNTER = Long.MIN_VALUE;
+  public static final long NO_COUNTER = Decimals.NOT_PARSED;
 
   /** How long the head of a queue is blocked before compatible requests may pass it. */
   public static final long CONVOY_DELAY_MS = 25;
@@ -118,8 +120,7 @@ public final class LockTable<O extends LockOwner> {
     List<Key> keys = List.of();
     for (int id = owner.firstHoldId; id != NONE; id = holds.getNextOfOwner(id)) {
       if (holds.getMark(id) != mark) {
-        keys = keys.isEmpty() ? new ArrayList<>() : keys;
-        keys.add(slots.getKey(holds.getLockId(id)));
+        keys = LazyLists.appendElement(keys, slots.getKey(holds.getLockId(id)));
       }
     }
     return keys;
@@ -238,9 +239,13 @@ public final class LockTable<O extends LockOwner> {
     return scheduler.findLock(key);
   }
 
+  public boolean hasContendedLocks() {
+    return !scheduler.contendedLocks.isEmpty();
+  }
+
   /** Returns the lock of {@code key} if it has waiters. */
   public @Nullable Lock findContendedLock(KeyView key) {
-    return scheduler.contendedLocks.isEmpty() ? null : slots.findContended(slots.findSlot(key));
+    return hasContendedLocks() ? slots.findContended(slots.findSlot(key)) : null;
   }
 
   public @Nullable LockOwner findWaitingOwner(TxnId txnId) {

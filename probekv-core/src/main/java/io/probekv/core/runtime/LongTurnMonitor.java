@@ -13,10 +13,14 @@ public final class LongTurnMonitor {
   /** This many suffice in a turn that has already lasted for one interval. */
   private static final int MIN_SLOW_KEY_COUNT = 1_000;
 
+  /** Reading the clock costs as much as a lock, so it is repeated only after this many. */
+  private static final int CHECK_INTERVAL_KEY_COUNT = 100;
+
   private static final long NOTICE_INTERVAL_MICROS = 100_000;
   private final Loop loop;
   private final Runnable sendNotice;
   private long turnKeyCount;
+  private long nextCheckKeyCount = MIN_SLOW_KEY_COUNT;
   private long nextNoticeMicros;
 
   /** {@code sendNotice} must write to the network at once, not at the end of the turn. */
@@ -28,10 +32,15 @@ public final class LongTurnMonitor {
   /** See {@link Loop#recordKeyWork}. */
   public void recordKeyWork(int keyCount) {
     turnKeyCount += keyCount;
+    if (turnKeyCount >= nextCheckKeyCount) {
+      nextCheckKeyCount = turnKeyCount + CHECK_INTERVAL_KEY_COUNT;
+      sendNoticeIfDue();
+    }
+  }
+
+  private void sendNoticeIfDue() {
     boolean isLongTurn =
-        turnKeyCount >= MIN_KEY_COUNT
-            || (turnKeyCount >= MIN_SLOW_KEY_COUNT
-                && loop.measureTurnMicros() >= NOTICE_INTERVAL_MICROS);
+        turnKeyCount >= MIN_KEY_COUNT || loop.measureTurnMicros() >= NOTICE_INTERVAL_MICROS;
     if (isLongTurn && loop.readMonotonicMicros() >= nextNoticeMicros) {
       nextNoticeMicros = loop.readMonotonicMicros() + NOTICE_INTERVAL_MICROS;
       sendNotice.run();
@@ -40,5 +49,6 @@ public final class LongTurnMonitor {
 
   public void endTurn() {
     turnKeyCount = 0;
+    nextCheckKeyCount = MIN_SLOW_KEY_COUNT;
   }
 }

@@ -143,6 +143,14 @@ public interface Loop {
   default void recordKeyWork(int keyCount) {}
 
   /**
+   * Returns whether a lock request that could be granted at once takes the path of one that waits.
+   * Only simulations return true, at random.
+   */
+  default boolean shouldForceWait() {
+    return false;
+  }
+
+  /**
    * Runs {@code task} once after {@code delayMs}. Meant for periodic ticks, not for each request.
    */
   void schedule(long delayMs, Runnable task);

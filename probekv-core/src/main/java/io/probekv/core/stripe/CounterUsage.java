@@ -87,14 +87,14 @@ final class CounterUsage {
     snapshotCount++;
   }
 
-  void recordAdd(Write.Add add) {
-    if (StripedCounter.canAddToStripe(add)) {
+  void recordAdd(long delta, long floor) {
+    if (StripedCounter.canAddToStripe(delta, floor)) {
       creditCount++;
     } else {
-      double debit = Math.max(0, -(double) add.delta());
+      double debit = Math.max(0, -(double) delta);
       debitSum += debit;
       largestDebit = Math.max(largestDebit, debit);
-      highestFloor = Math.max(highestFloor, add.floor());
+      highestFloor = Math.max(highestFloor, floor);
     }
   }
 

@@ -29,6 +29,10 @@ public final class StripeIndex {
     return Collections.unmodifiableMap(stripeCounts);
   }
 
+  public boolean isStriped(KeyView key) {
+    return stripeCounts.findValue(key) != null;
+  }
+
   public void addKeys(List<StripedKey> keys) {
     keys.forEach(striped -> stripeCounts.put(striped.key(), striped.stripeCount()));
   }

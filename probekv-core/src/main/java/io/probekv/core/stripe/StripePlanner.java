@@ -5,8 +5,8 @@ import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.KeyView;
 import io.probekv.protocol.TxnId;
-import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.StripeMessage;
@@ -54,7 +54,7 @@ public final class StripePlanner {
   private final Function<Key, OptionalLong> readBaseValue;
   private final Function<Key, @Nullable StripedCounter> findCounter;
   private final BooleanSupplier canMerge;
-  private final Map<Key, CounterUsage> usageByKey = new FilteredKeyMap<>();
+  private final FilteredKeyMap<CounterUsage> usageByKey = new FilteredKeyMap<>();
   private final Interval reviewInterval;
   private int addsUntilSample = SAMPLE_PERIOD;
 
@@ -87,8 +87,8 @@ public final class StripePlanner {
   }
 
   /** Counts an access that needs the whole value of {@code key}, and blocks its adds. */
-  public void recordLock(Key key) {
-    CounterUsage usage = usageByKey.get(key);
+  public void recordLock(KeyView key) {
+    CounterUsage usage = usageByKey.findValue(key);
     if (usage != null) {
       usage.recordLock();
     }
@@ -101,23 +101,23 @@ public final class StripePlanner {
     }
   }
 
-  /** Counts {@code add}, and may tell the coordinator of {@code txnId} of its key's stripes. */
-  public void recordAdd(TxnId txnId, Write.Add add) {
-    if (add.key().isStripe()) {
+  /** Counts an add to {@code key}, and may tell the coordinator of {@code txnId} of its stripes. */
+  public void recordAdd(TxnId txnId, KeyView key, long delta, long floor) {
+    if (key.isStripe()) {
       return;
     }
     boolean isSampled = --addsUntilSample == 0;
     addsUntilSample = isSampled ? loop.getRandom().nextInt(1, 2 * SAMPLE_PERIOD) : addsUntilSample;
-    CounterUsage usage = usageByKey.get(add.key());
+    CounterUsage usage = usageByKey.findValue(key);
     if (usage != null) {
-      usage.recordAdd(add);
+      usage.recordAdd(delta, floor);
       if (isSampled && usage.announcedCount > 0) {
-        sendHint(txnId.serverId(), txnId.loopIndex(), add.key());
+        sendHint(txnId.serverId(), txnId.loopIndex(), key.toKey());
       }
     } else if (isSampled
         && usageByKey.size() < MAX_TRACKED_KEY_COUNT
-        && add.key().getBytes().length <= MAX_KEY_BYTES) {
-      startTracking(add.key());
+        && key.getKeyLength() <= MAX_KEY_BYTES) {
+      startTracking(key.toKey());
     }
   }
 

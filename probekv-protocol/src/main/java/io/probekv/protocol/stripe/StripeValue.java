@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  *     the epochs after 0. It is empty in a stripe of cluster version 1.
  */
 public record StripeValue(long creditSum, boolean isClosed, EpochSums epochSums) {
+
   /** The stored {@code creditSum} of a merged stripe. */
-  private static final long CLOSED_MARKER = -1;
+  public static final long CLOSED_MARKER = -1;
 
   /** The index of the unmoved credits in {@code epochSums}. No stripe has it. */
   private static final int UNMOVED_INDEX = 0;

@@ -4,7 +4,10 @@ import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,6 +38,9 @@ public record StripedCounter(long baseValue, int stripeCount, EpochSums epochSum
   /** A larger add must lock all stripes first. */
   public static final long MAX_DELTA_MAGNITUDE = 1L << 36;
 
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private static final int ENCODED_BYTES = Long.BYTES + Short.BYTES;
 
   /** Is set in the stored {@code stripeCount} if 8 reserved bytes and {@code epochSums} follow. */
@@ -59,6 +65,11 @@ public record StripedCounter(long baseValue, int stripeCount, EpochSums epochSum
         buffer.getLong(),
         buffer.getShort() & (EPOCH_SUMS_FLAG - 1),
         EpochSums.wrap(Arrays.copyOfRange(value, sumsOffset, value.length)));
+  }
+
+  /** Returns the {@code baseValue} of the encoded counter at {@code offset}. */
+  public static long readBaseValue(byte[] buffer, int offset) {
+    return (long) LONG.get(buffer, offset);
   }
 
   /** Omits the sums if there are none, which gives the layout of cluster version 1. */

@@ -44,6 +44,12 @@ final class FaultSimulationTest {
         SeedRange.ATTEMPTS.getFirstSeed() + 4, SeedRange.ATTEMPTS.getFirstSeed() + 16);
   }
 
+  static LongStream listForcedWaitSeeds() {
+    long firstSeed = SeedRange.FORCED_WAITS.getFirstSeed();
+    return LongStream.range(firstSeed, firstSeed + 8)
+        .flatMap(seed -> LongStream.of(seed, SeedRange.EARLY_RELEASE.getFirstSeed() + seed + 8));
+  }
+
   static LongStream listRepeatSeeds() {
     return LongStream.range(SeedRange.REPEATS.getFirstSeed(), SeedRange.REPEATS.getFirstSeed() + 8);
   }
@@ -60,6 +66,7 @@ final class FaultSimulationTest {
     "listTimestampSeeds",
     "listAttemptSeeds",
     "listRepeatSeeds",
+    "listForcedWaitSeeds",
     "listSlowCoordinatorSeeds"
   })
   @CsvFileSource(resources = "/failed-seeds.csv")

@@ -3,6 +3,7 @@ package io.probekv.sim.oracle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.peer.DetectorMessage;
+import io.probekv.sim.SeedRange;
 import io.probekv.sim.SimNetwork;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,13 @@ final class OracleTest {
                 Findings.Count.QUEUE_REORDERS,
                 Findings.Count.FAILED_VALIDATIONS))
         .allMatch(count -> total.getCount(count) > 0);
+  }
+
+  @Test
+  void forcedWaitsCauseNoPhantomAndHideNoCycle() {
+    for (long i = 0; i < SEED_COUNT / 4; i++) {
+      assertNoViolation(SeedRange.FORCED_WAITS.getFirstSeed() + i);
+    }
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.probekv.core.shard.commit;
 
 import io.probekv.core.flow.Costs;
-import io.probekv.core.lock.Lock;
 import io.probekv.core.shard.admission.ContentionAdmission;
 import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.environment.ShardEnvironment;
@@ -13,20 +12,15 @@ import io.probekv.core.shard.locking.ShardTransaction;
 import io.probekv.core.shard.locking.TransactionRegistry;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
-import io.probekv.core.storage.StoredValues;
-import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.Limits;
 import io.probekv.protocol.TxnId;
-import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -41,9 +35,6 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
   /** Bulk writes are refused while this much of the log is unapplied: others wait behind it. */
   private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
 
-  /** With this, a value that is not large and a small partial sum still fit in an int64. */
-  private static final long MAX_SMALL_PENDING_SUM = 1L << 61;
-
   private static final Vote.Refused PAST_DEADLINE =
       new Vote.Refused(
           ErrorCode.UNAVAILABLE,
@@ -56,6 +47,7 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
   private final LockService locks;
   private final TransactionRegistry registry;
   private final LockedReader reader;
+  private final PrepareBuilder builder;
   private final Voter voter;
   private final AttemptFencer fencer;
   private IntOpenHashSet unresolvedShardIds = new IntOpenHashSet();
@@ -67,6 +59,7 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
     this.locks = new LockService(context, this);
     this.registry = locks.getRegistry();
     this.reader = new LockedReader(context, locks);
+    this.builder = new PrepareBuilder(context, locks);
     this.voter = new Voter(context, locks);
     this.fencer = new AttemptFencer(context, registry, voter);
   }
@@ -140,7 +133,7 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
     if (isRepeatedCall(transaction, call)) {
       return;
     }
-    int maxSlot = LeaderContext.getMaxSlot(call);
+    int maxSlot = context.getMaxSlot(call);
     Vote.Refused refusal =
         maxSlot >= context.getEndSlot()
             ? new Vote.Refused(ErrorCode.UNAVAILABLE, environment.reportMovedSlots(call))
@@ -183,16 +176,12 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
       return;
     }
     ShardMessage.Prepare request = (ShardMessage.Prepare) call;
-    List<Key> refusedKeys = locks.getStripes().listRefusedKeys(transaction, request);
-    if (refusedKeys.isEmpty()) {
-      refusedKeys = listKeysNearOverflow(request);
-    }
+    List<Key> refusedKeys = builder.inspectWrites(transaction, request);
     if (!refusedKeys.isEmpty()) {
       fencer.withdrawPrepare(transaction, request, new Vote.Withdrawn(null, refusedKeys));
       return;
     }
-    PrepareBuilder builder = new PrepareBuilder(request, context);
-    String violation = builder.resolveWrites(transaction, locks.getTable());
+    String violation = builder.resolveWrites(transaction, request);
     if (isPastDeadline(request)) {
       failCall(transaction, request, PAST_DEADLINE);
     } else if (violation != null) {
@@ -321,39 +310,5 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
       }
     }
     return null;
-  }
-
-  /** Returns the keys of {@code request} on which an omitted range check could be false. */
-  private List<Key> listKeysNearOverflow(ShardMessage.Prepare request) {
-    List<Key> keys = new ArrayList<>(0);
-    for (Write write : request.writes()) {
-      if ((request.omitsRangeChecks() && addsToLargeValue(write))
-          || (write instanceof Write.Add && hasLargeAndUncheckedAdds(write.key()))) {
-        keys.add(write.key());
-      }
-    }
-    return keys;
-  }
-
-  /** An earlier leader's prepare has no request, and may have omitted its range checks. */
-  private boolean hasLargeAndUncheckedAdds(Key key) {
-    Lock lock =
-        locks.getTable().hasPendingSumBeyond(key, MAX_SMALL_PENDING_SUM)
-            ? locks.getTable().findLock(key)
-            : null;
-    return lock != null
-        && lock.getHoldCount() > 1
-        && lock.listHolds().stream()
-            .map(hold -> ((ShardTransaction) hold.getOwner()).getRequest())
-            .anyMatch(other -> other == null || other.omitsRangeChecks());
-  }
-
-  private boolean addsToLargeValue(Write write) {
-    return write instanceof Write.Add
-        && Write.Add.isLarge(
-            Decimals.parseLong(
-                    StoredValues.decodeValue(
-                        state.getData().readLatest(write.key(), Limits.TRUNCATED_VALUE_BYTES)))
-                .orElse(0));
   }
 }

@@ -63,18 +63,26 @@ public final class Voter {
   void logPrepare(
       ShardTransaction transaction, ShardMessage.Prepare request, PrepareBuilder builder) {
     earlyRelease.addWriteDependencies(transaction, request.writes());
-    ShardCommand.Prepare prepare = builder.buildPrepare(transaction.getDependencies());
+    ShardCommand.Prepare prepare = builder.buildPrepare(transaction, request);
     transaction.setPrepare(ShardTransaction.Phase.PROPOSED, prepare);
-    locks.getStripes().recordPrepare(transaction, prepare.writes());
+
     context.feed.describePrepare(request, prepare);
     context.log.appendCommand(
         prepare,
-        builder.getPayloadBytes(),
+        countPayloadBytes(request, prepare),
         isAheadOfOtherParticipant(request),
         () -> onPrepareApplied(transaction, prepare));
     if (request.holdsAllLocks()) {
       earlyRelease.releaseContendedLocks(transaction, prepare.writes());
     }
+  }
+
+  private static int countPayloadBytes(ShardMessage.Prepare request, ShardCommand.Prepare prepare) {
+    long byteCount = request.writes().getSizeBytes();
+    for (int i = 0; i < prepare.readKeys().size(); i++) {
+      byteCount += prepare.readKeys().get(i).getKeyLength();
+    }
+    return Math.toIntExact(byteCount);
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.probekv.core.shard.data;
 
 import io.probekv.core.storage.StoredValues;
+import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ValueKind;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,13 @@ public interface ValueView {
 
   /** Valid if the value {@link #isCounter}. */
   long getCounter();
+
+  /** Returns the number of a value that is not missing, or {@link Decimals#NOT_PARSED}. */
+  default long parseDecimal() {
+    return isCounter()
+        ? getCounter()
+        : Decimals.tryParseLong(getBytes(), getValueOffset(), getValueLength());
+  }
 
   /** Equals {@link StoredValues#getKind}. */
   ValueKind getKind();

@@ -126,7 +126,7 @@ public final class Splitter implements LeaderComponent {
       participant.refuseCall(call, REFUSAL_REASON);
       return true;
     }
-    if (pendingSplit == null || LeaderContext.getMaxSlot(call) < pendingSplit.splitSlot()) {
+    if (pendingSplit == null || context.getMaxSlot(call) < pendingSplit.splitSlot()) {
       return false;
     }
     ShardTransaction transaction = registry.findTransaction(call.txnId());
@@ -172,8 +172,7 @@ public final class Splitter implements LeaderComponent {
   private boolean usesSlotOfLostChild(ShardMessage.LockingCall call) {
     ShardTransaction transaction = registry.findTransaction(call.txnId());
     int maxSlot =
-        Math.max(
-            LeaderContext.getMaxSlot(call), transaction == null ? 0 : transaction.getMaxSlot());
+        Math.max(context.getMaxSlot(call), transaction == null ? 0 : transaction.getMaxSlot());
     return isSlotOfLostChild(maxSlot);
   }
 

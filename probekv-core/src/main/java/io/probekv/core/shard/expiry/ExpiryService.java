@@ -10,7 +10,6 @@ import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.TxnId;
-import io.probekv.protocol.Write;
 import io.probekv.protocol.wire.ClusterVersions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -96,13 +95,11 @@ public final class ExpiryService implements LeaderComponent {
   }
 
   /**
-   * Returns the {@code shardTime} of a prepare, whose timestamp must be chosen afterwards. A
-   * snapshot computes TTLs from its cutoff, so a shard's first TTL needs a current one.
+   * Returns the {@code shardTime} of a prepare with a TTL, whose timestamp must be chosen
+   * afterwards. A snapshot computes TTLs from its cutoff, so a shard's first TTL needs a current
+   * one.
    */
-  public long readPrepareTime(List<Write> writes, List<ShardCommand.Replacement> replacements) {
-    if (!hasTtl(writes, replacements)) {
-      return ShardCommand.Prepare.NO_SHARD_TIME;
-    }
+  public long readPrepareTime() {
     if (!state.hasExpiringKeys() && isCutoffDue()) {
       logCutoff();
     }
@@ -135,20 +132,6 @@ public final class ExpiryService implements LeaderComponent {
   /** It omits the lead of a new leader's timestamps, which would add up over the leader changes. */
   private long measureTimeOffset() {
     return environment.clock.readTimeMicros() - state.readShardTime();
-  }
-
-  private static boolean hasTtl(List<Write> writes, List<ShardCommand.Replacement> replacements) {
-    for (int i = 0; i < writes.size(); i++) {
-      if (writes.get(i) instanceof Write.Put put && put.ttlMs() != 0) {
-        return true;
-      }
-    }
-    for (int i = 0; i < replacements.size(); i++) {
-      if (replacements.get(i).expiry() != StoredValues.NO_EXPIRY) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /**

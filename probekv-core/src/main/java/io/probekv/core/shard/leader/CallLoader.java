@@ -1,15 +1,15 @@
 package io.probekv.core.shard.leader;
 
+import io.probekv.core.collection.LazyLists;
 import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.environment.ShardEnvironment;
-import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.KeyView;
 import io.probekv.protocol.Limits;
-import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.peer.ShardMessage;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -31,6 +31,7 @@ public final class CallLoader {
 
   private final LeaderContext context;
   private final ShardData data;
+  private final WriteCursor cursor = new WriteCursor();
 
   public CallLoader(LeaderContext context) {
     this.context = context;
@@ -42,18 +43,25 @@ public final class CallLoader {
    * because open snapshots need their values.
    */
   public List<Key> findUncachedKeys(ShardMessage.LockingCall call) {
+    List<Key> keys = List.of();
     if (call instanceof ShardMessage.Acquire acquire) {
-      return data.findUncachedKeys(acquire.keys());
+      for (int i = 0; i < acquire.keys().size(); i++) {
+        keys = appendIfUncached(keys, acquire.keys().get(i));
+      }
+    } else {
+      ShardMessage.Prepare prepare = (ShardMessage.Prepare) call;
+      for (int i = 0; i < prepare.conditions().size(); i++) {
+        keys = appendIfUncached(keys, prepare.conditions().get(i).key());
+      }
+      for (cursor.reset(prepare.writes()); cursor.next(); ) {
+        keys = appendIfUncached(keys, cursor);
+      }
     }
-    ShardMessage.Prepare prepare = (ShardMessage.Prepare) call;
-    List<Key> keys = new ArrayList<>(prepare.conditions().size() + prepare.writes().size());
-    for (Condition condition : prepare.conditions()) {
-      keys.add(condition.key());
-    }
-    for (Write write : prepare.writes()) {
-      keys.add(write.key());
-    }
-    return data.findUncachedKeys(keys);
+    return keys.isEmpty() ? keys : data.findUncachedKeys(keys);
+  }
+
+  private List<Key> appendIfUncached(List<Key> keys, KeyView key) {
+    return data.tryCache(key) ? keys : LazyLists.appendElement(keys, key.toKey());
   }
 
   /**

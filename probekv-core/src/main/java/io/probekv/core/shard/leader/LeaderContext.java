@@ -9,10 +9,9 @@ import io.probekv.core.shard.expiry.ExpiryService;
 import io.probekv.core.shard.feed.FeedService;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
-import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +29,7 @@ public final class LeaderContext {
   public final CommandLog log;
   public final ExpiryService expiry;
   public final FeedService feed;
+  private final WriteCursor cursor = new WriteCursor();
   private int endSlot;
 
   public LeaderContext(
@@ -116,25 +116,22 @@ public final class LeaderContext {
   /**
    * Returns the highest slot that {@code call} locks. A split moves only a shard's highest slots.
    */
-  public static int getMaxSlot(ShardMessage.LockingCall call) {
+  public int getMaxSlot(ShardMessage.LockingCall call) {
     if (call instanceof ShardMessage.Acquire acquire) {
       return getMaxSlot(acquire.keys());
     }
-    int maxSlot = 0;
     ShardMessage.Prepare prepare = (ShardMessage.Prepare) call;
-    for (Write write : prepare.writes()) {
-      maxSlot = Math.max(maxSlot, write.key().getSlot());
-    }
-    for (Condition condition : prepare.conditions()) {
-      maxSlot = Math.max(maxSlot, condition.key().getSlot());
+    int maxSlot = prepare.writes().getMaxSlot(cursor);
+    for (int i = 0; i < prepare.conditions().size(); i++) {
+      maxSlot = Math.max(maxSlot, prepare.conditions().get(i).key().getSlot());
     }
     return maxSlot;
   }
 
   public static int getMaxSlot(List<Key> keys) {
     int maxSlot = 0;
-    for (Key key : keys) {
-      maxSlot = Math.max(maxSlot, key.getSlot());
+    for (int i = 0; i < keys.size(); i++) {
+      maxSlot = Math.max(maxSlot, keys.get(i).getSlot());
     }
     return maxSlot;
   }

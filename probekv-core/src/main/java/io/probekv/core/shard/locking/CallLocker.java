@@ -44,6 +44,8 @@ public final class CallLocker {
   /** One release can grant 100,000 calls, whose replies would take the loop for a second. */
   private static final int MAX_GRANTED_CALLS_PER_TURN = 4096;
 
+  private static final Key NO_KEY = Key.of("");
+
   private final LeaderContext context;
   private final LockTable<ShardTransaction> table;
   private final TransactionRegistry registry;
@@ -107,7 +109,7 @@ public final class CallLocker {
       transaction.chargePrepare(Costs.estimateMessage(call));
     }
     transaction.setFirstRequest(call.options().first());
-    if (call instanceof ShardMessage.Prepare && !transaction.waits.isEmpty()) {
+    if (call instanceof ShardMessage.Prepare && transaction.hasWaits()) {
       // Every read and reservation is answered by now, so a waiting one is a resent copy. Its
       // timeout, or an abort of its waiter, would release the prepared transaction.
       waits.removeWaits(transaction);
@@ -133,7 +135,7 @@ public final class CallLocker {
 
   void refuseWait(TxnId txnId, int waitId) {
     ShardTransaction transaction = registry.findTransaction(txnId);
-    ShardTransaction.Wait wait = transaction == null ? null : transaction.findWait(waitId);
+    CallWait wait = transaction == null ? null : transaction.findWait(waitId);
     String reason = "has too many older requests that each wait for many transactions";
     if (wait != null) {
       failCall(wait.transaction, wait.call, ErrorCode.OVERLOADED, reason);
@@ -148,8 +150,8 @@ public final class CallLocker {
   }
 
   /** A prepare ends the waits of its transaction's resent reads, also deferred ones. */
-  private void runOnDeferral(ShardMessage.Acquire call, Consumer<ShardTransaction.Wait> action) {
-    ShardTransaction.Wait wait =
+  private void runOnDeferral(ShardMessage.Acquire call, Consumer<CallWait> action) {
+    CallWait wait =
         Objects.requireNonNull(registry.findTransaction(call.txnId())).findWait(call.waitId());
     if (wait != null) {
       action.accept(wait);
@@ -180,10 +182,10 @@ public final class CallLocker {
 
   /** Releases an unprepared {@code transaction}, and fails a call of it that waits. */
   public void failTransaction(ShardTransaction transaction, ErrorCode code, String reason) {
-    if (transaction.waits.isEmpty()) {
+    if (!transaction.hasWaits()) {
       registry.releaseTransaction(transaction);
     } else {
-      failCall(transaction, transaction.waits.values().iterator().next().call, code, reason);
+      failCall(transaction, transaction.getWaits().iterator().next().call, code, reason);
     }
   }
 
@@ -212,7 +214,7 @@ public final class CallLocker {
     long nowMs = context.loop.getMonotonicMs();
     for (Waiter waiter : List.copyOf(lock.getWaiters())) {
       ShardTransaction transaction = (ShardTransaction) waiter.getOwner();
-      ShardTransaction.Wait wait = transaction.findWait(waiter.getWaitId());
+      CallWait wait = transaction.findWait(waiter.getWaitId());
       if (wait != null
           && wait.call instanceof ShardMessage.Acquire call
           && !call.options().first()
@@ -242,7 +244,7 @@ public final class CallLocker {
       EndedWait ended = endedWaits.remove();
       ShardTransaction transaction = ended.transaction();
       depthLimiter.onHandover(ended.key());
-      ShardTransaction.Wait wait = transaction.findWait(ended.waitId());
+      CallWait wait = transaction.findWait(ended.waitId());
       if (wait == null) {
         if (ended.waitId() == DirectWaits.WAIT_ID) {
           directWaits.handleGrant(transaction);
@@ -289,7 +291,7 @@ public final class CallLocker {
   }
 
   void expireWaits(long nowMs) {
-    ShardTransaction.Wait expired;
+    CallWait expired;
     while ((expired = waits.findExpiredWait(nowMs)) != null) {
       expireWait(expired);
     }
@@ -304,20 +306,18 @@ public final class CallLocker {
   }
 
   private void loadAndRequestLocks(
-      ShardTransaction transaction,
-      ShardMessage.LockingCall call,
-      ShardTransaction.@Nullable Wait deferral) {
+      ShardTransaction transaction, ShardMessage.LockingCall call, @Nullable CallWait deferral) {
     List<Key> uncachedKeys = loader.findUncachedKeys(call);
     if (uncachedKeys.isEmpty()) {
       requestLocks(transaction, call, deferral);
     } else {
-      ShardTransaction.Wait wait = deferral != null ? deferral : waits.addWait(transaction, call);
+      CallWait wait = deferral != null ? deferral : waits.addWait(transaction, call);
       loadKeys(wait, uncachedKeys, () -> requestLocks(transaction, call, wait));
     }
   }
 
   /** The call has no edges meanwhile, and needs no other transaction's progress. */
-  private void loadKeys(ShardTransaction.Wait wait, List<Key> keys, Runnable onLoaded) {
+  private void loadKeys(CallWait wait, List<Key> keys, Runnable onLoaded) {
     Runnable resumeTimeout = waits.suspendForLoad(wait, getMaxLoadMs(wait.call));
     loader.loadCallKeys(
         wait.call,
@@ -338,7 +338,7 @@ public final class CallLocker {
   /**
    * Returns whether {@code wait}, which has its locks, must load keys that were evicted meanwhile.
    */
-  private boolean reloadKeys(ShardTransaction.Wait wait) {
+  private boolean reloadKeys(CallWait wait) {
     List<Key> keys = wait.hasReloaded ? List.of() : loader.findUncachedKeys(wait.call);
     if (!keys.isEmpty()) {
       wait.hasReloaded = true;
@@ -349,7 +349,7 @@ public final class CallLocker {
   /**
    * Returns whether {@code wait}, which has its locks, must load the keys of further conditions.
    */
-  private boolean loadConditionKeys(ShardTransaction.Wait wait) {
+  private boolean loadConditionKeys(CallWait wait) {
     ConditionChecker checker = wait.transaction.getConditionChecker();
     return wait.call instanceof ShardMessage.Prepare
         && checker != null
@@ -357,7 +357,7 @@ public final class CallLocker {
   }
 
   /** Returns whether there are {@code keys}. After their load, {@code wait} is granted again. */
-  private boolean loadLockedKeys(ShardTransaction.Wait wait, List<Key> keys) {
+  private boolean loadLockedKeys(CallWait wait, List<Key> keys) {
     if (!keys.isEmpty()) {
       loadKeys(
           wait,
@@ -370,14 +370,14 @@ public final class CallLocker {
   }
 
   private void requestLocks(
-      ShardTransaction transaction,
-      ShardMessage.LockingCall call,
-      ShardTransaction.@Nullable Wait deferral) {
+      ShardTransaction transaction, ShardMessage.LockingCall call, @Nullable CallWait deferral) {
     int queuedKeyCount = requester.requestLocks(transaction, call);
     if (queuedKeyCount == LockRequester.DECLINED) {
       return;
     }
-    if (queuedKeyCount == 0 && !awaitCommittedValues(transaction, call)) {
+    if (queuedKeyCount == 0
+        && !awaitCommittedValues(transaction, call)
+        && !injectWait(transaction, call)) {
       if (deferral != null) {
         if (loadConditionKeys(deferral)) {
           return;
@@ -387,7 +387,7 @@ public final class CallLocker {
       listener.onCallGranted(transaction, call);
       return;
     }
-    ShardTransaction.Wait wait = deferral != null ? deferral : waits.addWait(transaction, call);
+    CallWait wait = deferral != null ? deferral : waits.addWait(transaction, call);
     wait.queuedKeyCount = Math.max(1, queuedKeyCount);
     if (queuedKeyCount == 0 || withdrawIfStripeRefused(wait)) {
       return;
@@ -421,7 +421,7 @@ public final class CallLocker {
    * Withdraws a waiting prepare whose add escrow has not accepted on a stripe, and returns whether
    * it did. The add needs its base key, whose holders the detector would otherwise not see.
    */
-  private boolean withdrawIfStripeRefused(ShardTransaction.Wait wait) {
+  private boolean withdrawIfStripeRefused(CallWait wait) {
     if (!(wait.call instanceof ShardMessage.Prepare prepare)) {
       return false;
     }
@@ -440,7 +440,7 @@ public final class CallLocker {
     return !refusedKeys.isEmpty();
   }
 
-  private void expireWait(ShardTransaction.Wait wait) {
+  private void expireWait(CallWait wait) {
     if (!wait.isWithdrawable) {
       failExpiredWait(wait);
       return;
@@ -457,7 +457,7 @@ public final class CallLocker {
   /**
    * Only a call that others' locks have blocked for its whole timeout gets {@code LOCK_TIMEOUT}.
    */
-  private void failExpiredWait(ShardTransaction.Wait wait) {
+  private void failExpiredWait(CallWait wait) {
     int timeoutMs = wait.call.options().timeoutMs();
     ErrorCode code = ErrorCode.OVERLOADED;
     String reason;
@@ -485,6 +485,22 @@ public final class CallLocker {
           key, () -> onWaitEnded(transaction, call.waitId(), key, AcquireResult.GRANTED));
     }
     return key != null;
+  }
+
+  /** Returns whether a simulation makes {@code call}, which has its locks, wait for a moment. */
+  private boolean injectWait(ShardTransaction transaction, ShardMessage.LockingCall call) {
+    if (!context.loop.shouldForceWait()) {
+      return false;
+    }
+    context.loop.schedule(
+        1,
+        () -> {
+          CallWait wait = transaction.findWait(call.waitId());
+          if (wait != null && wait.call == call && !context.log.isClosed()) {
+            onWaitEnded(transaction, call.waitId(), NO_KEY, AcquireResult.GRANTED);
+          }
+        });
+    return true;
   }
 
   private void failCall(

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class CallWaits {
   private final Loop loop;
   private final WithdrawnWaits withdrawnWaits = new WithdrawnWaits();
-  private final TreeSet<ShardTransaction.Wait> waitsByDeadline =
+  private final TreeSet<CallWait> waitsByDeadline =
       new TreeSet<>(
-          Comparator.comparingLong((ShardTransaction.Wait wait) -> wait.deadlineMs)
+          Comparator.comparingLong((CallWait wait) -> wait.deadlineMs)
               .thenComparingLong(wait -> wait.transaction.lockToken)
               .thenComparingInt(wait -> wait.call.waitId()));
 
@@ -23,25 +23,24 @@ final class CallWaits {
     this.loop = loop;
   }
 
-  ShardTransaction.Wait addWait(ShardTransaction transaction, ShardMessage.LockingCall call) {
-    ShardTransaction.Wait wait =
-        new ShardTransaction.Wait(
-            transaction, call, loop.getMonotonicMs() + call.options().timeoutMs());
+  CallWait addWait(ShardTransaction transaction, ShardMessage.LockingCall call) {
+    CallWait wait =
+        new CallWait(transaction, call, loop.getMonotonicMs() + call.options().timeoutMs());
     wait.withdrawnWait = withdrawnWaits.removeEntry(call.txnId());
-    transaction.waits.put(call.waitId(), wait);
+    transaction.addWait(wait);
     waitsByDeadline.add(wait);
     return wait;
   }
 
-  void removeWait(ShardTransaction.Wait wait) {
-    wait.transaction.waits.remove(wait.call.waitId(), wait);
+  void removeWait(CallWait wait) {
+    wait.transaction.removeWait(wait);
     waitsByDeadline.remove(wait);
   }
 
   void removeWaits(ShardTransaction transaction) {
-    if (!transaction.waits.isEmpty()) {
-      transaction.waits.values().forEach(waitsByDeadline::remove);
-      transaction.waits.clear();
+    if (transaction.hasWaits()) {
+      transaction.getWaits().forEach(waitsByDeadline::remove);
+      transaction.clearWaits();
     }
   }
 
@@ -49,7 +48,7 @@ final class CallWaits {
    * Suspends the timeout of {@code wait} for a load of up to {@code maxLoadMs}, and returns the
    * action that resumes it.
    */
-  Runnable suspendForLoad(ShardTransaction.Wait wait, long maxLoadMs) {
+  Runnable suspendForLoad(CallWait wait, long maxLoadMs) {
     long remainingMs = wait.deadlineMs - loop.getMonotonicMs();
     boolean isWithdrawable = wait.isWithdrawable;
     wait.isLoading = true;
@@ -61,7 +60,7 @@ final class CallWaits {
   }
 
   /** Lets {@code wait} withdraw its attempt after {@code timeoutMs}, instead of timing out. */
-  void scheduleWithdrawal(ShardTransaction.Wait wait, long timeoutMs) {
+  void scheduleWithdrawal(CallWait wait, long timeoutMs) {
     setDeadline(wait, loop.getMonotonicMs() + timeoutMs, true);
   }
 
@@ -69,7 +68,7 @@ final class CallWaits {
    * Returns the key that blocks {@code wait}, whose withdrawal is due. If no transaction blocks it,
    * it gets its lock timeout instead, and the result is null.
    */
-  @Nullable Key tryWithdrawWait(ShardTransaction.Wait wait) {
+  @Nullable Key tryWithdrawWait(CallWait wait) {
     List<Waiter> waiters = wait.transaction.listWaiters();
     if (waiters.isEmpty()) {
       // An earlier withdrawal of this tick has granted its locks, or it waits for no transaction.
@@ -81,7 +80,7 @@ final class CallWaits {
   }
 
   /** Returns the wait with the earliest deadline if that is at most {@code nowMs}, or null. */
-  ShardTransaction.@Nullable Wait findExpiredWait(long nowMs) {
+  @Nullable CallWait findExpiredWait(long nowMs) {
     return waitsByDeadline.isEmpty() || waitsByDeadline.first().deadlineMs > nowMs
         ? null
         : waitsByDeadline.first();
@@ -91,7 +90,7 @@ final class CallWaits {
     withdrawnWaits.removeExpiredEntries(nowMs);
   }
 
-  private void setDeadline(ShardTransaction.Wait wait, long deadlineMs, boolean isWithdrawable) {
+  private void setDeadline(CallWait wait, long deadlineMs, boolean isWithdrawable) {
     waitsByDeadline.remove(wait);
     wait.isWithdrawable = isWithdrawable;
     wait.deadlineMs = deadlineMs;

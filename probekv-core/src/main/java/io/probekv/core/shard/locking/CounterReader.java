@@ -1,12 +1,11 @@
 package io.probekv.core.shard.locking;
 
+import io.probekv.core.lock.LockTable;
+import io.probekv.core.shard.data.ValueView;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.stripe.StripeGuard;
 import io.probekv.core.storage.StoredValues;
-import io.probekv.protocol.Decimals;
-import io.probekv.protocol.Key;
-import io.probekv.protocol.Limits;
-import java.util.OptionalLong;
+import io.probekv.protocol.KeyView;
 
 /** Reads the committed value on which escrow decides the adds to a key. */
 final class CounterReader {
@@ -20,22 +19,23 @@ final class CounterReader {
     this.stripes = stripes;
   }
 
-  /** Returns empty if an add to {@code key} needs the exclusive lock. */
-  OptionalLong readCounter(Key key) {
-    if (earlyRelease.hasUncommittedWrite(key) || !context.state.getData().isCached(key)) {
-      return OptionalLong.empty();
+  /** Returns {@link LockTable#NO_COUNTER} if an add to {@code key} needs the exclusive lock. */
+  long readCounter(KeyView key) {
+    ValueView value =
+        earlyRelease.hasUncommittedWrite(key) ? null : context.state.getData().findLatest(key);
+    if (value == null) {
+      return LockTable.NO_COUNTER;
     }
-    return stripes.isPart(key) ? stripes.readPart(key) : readPlainCounter(key);
-  }
-
-  private OptionalLong readPlainCounter(Key key) {
-    byte[] stored = context.state.getData().readLatest(key, Limits.TRUNCATED_VALUE_BYTES);
-    if (StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY) {
-      return Decimals.parseLong(StoredValues.decodeValue(stored));
+    if (stripes.isPart(key)) {
+      return stripes.readPart(key, value);
+    }
+    if (value.isMissing()) {
+      return 0;
+    }
+    if (value.getExpiry() == StoredValues.NO_EXPIRY) {
+      return value.parseDecimal();
     }
     // Adds before and after an expiry time do not commute.
-    return context.expiry.expireIfDue(key, StoredValues.getExpiry(stored))
-        ? OptionalLong.of(0)
-        : OptionalLong.empty();
+    return context.expiry.expireIfDue(key.toKey(), value.getExpiry()) ? 0 : LockTable.NO_COUNTER;
   }
 }

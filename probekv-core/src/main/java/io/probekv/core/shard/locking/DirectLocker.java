@@ -174,7 +174,7 @@ public final class DirectLocker implements LeaderComponent {
     return (transaction == null
             || (transaction.phase == ShardTransaction.Phase.READING
                 && transaction.reservedAdd == null
-                && transaction.waits.isEmpty()
+                && !transaction.hasWaits()
                 && !locks.getDirectWaits().isWaiting(txnId)))
         && context.environment.router.getClusterMap().findServer(txnId.serverId()) != null
         && context.loop.getMemory().findRefusal(heldBytes, Costs.estimateKeys(request.keys()))

@@ -1,6 +1,7 @@
 package io.probekv.core.shard.locking;
 
 import io.micrometer.core.instrument.Counter;
+import io.probekv.core.collection.FilteredKeyMap;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.lock.Waiter;
@@ -8,12 +9,14 @@ import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.KeyView;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteCursor;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -62,9 +65,10 @@ public final class EarlyRelease {
   private final Counter releaseCounter;
 
   /** Oldest first. Each writer depends on the one before it. */
-  private final Map<Key, ArrayDeque<UncommittedWrite>> writesByKey = new HashMap<>();
+  private final FilteredKeyMap<ArrayDeque<UncommittedWrite>> writesByKey = new FilteredKeyMap<>();
 
   private final Map<ShardTransaction, ReleasedLocks> locksByWriter = new LinkedHashMap<>();
+  private final WriteCursor cursor = new WriteCursor();
   private long pausedUntilMs = Long.MIN_VALUE;
 
   EarlyRelease(LeaderContext context, LockTable<ShardTransaction> table) {
@@ -77,16 +81,15 @@ public final class EarlyRelease {
    * Releases each lock of {@code writer} whose first waiter can use an uncommitted value, and lets
    * later requests take the others.
    */
-  public void releaseContendedLocks(ShardTransaction writer, List<Write> writes) {
+  public void releaseContendedLocks(ShardTransaction writer, WriteList writes) {
     writer.releasesEarly = true;
-    for (Write write : writes) {
-      Lock lock = table.findContendedLock(write.key());
-      if (lock != null && lock.getWaiterCount() > 0) {
-        Waiter head = lock.listWaiters(waiter -> true, 1).get(0);
-        if (head.getMode() != LockMode.ADD
-            && ((ShardTransaction) head.getOwner()).readsUncommitted) {
-          releaseLock(writer, write);
-        }
+    for (cursor.reset(writes); cursor.next(); ) {
+      Lock lock = table.findContendedLock(cursor);
+      Waiter head = lock == null ? null : lock.getHead();
+      if (head != null
+          && head.getMode() != LockMode.ADD
+          && ((ShardTransaction) head.getOwner()).readsUncommitted) {
+        releaseLock(writer, cursor.toWrite());
       }
     }
   }
@@ -100,15 +103,15 @@ public final class EarlyRelease {
     ShardTransaction holder =
         (ShardTransaction) Objects.requireNonNull(lock.findFirstHold()).getOwner();
     if (holder.releasesEarly) {
-      for (Write write : Objects.requireNonNull(holder.prepare).writes()) {
-        if (write.key().equals(key)) {
-          releaseLock(holder, write);
+      for (cursor.reset(Objects.requireNonNull(holder.prepare).writes()); cursor.next(); ) {
+        if (cursor.hasSameKey(key)) {
+          releaseLock(holder, cursor.toWrite());
         }
       }
     }
   }
 
-  boolean hasUncommittedWrite(Key key) {
+  boolean hasUncommittedWrite(KeyView key) {
     return findLatestWrite(key) != null;
   }
 
@@ -139,12 +142,12 @@ public final class EarlyRelease {
   }
 
   /** Makes {@code transaction} depend on the uncommitted writes that its {@code writes} replace. */
-  public void addWriteDependencies(ShardTransaction transaction, List<Write> writes) {
+  public void addWriteDependencies(ShardTransaction transaction, WriteList writes) {
     if (writesByKey.isEmpty()) {
       return;
     }
-    for (Write write : writes) {
-      UncommittedWrite replaced = findLatestWrite(write.key());
+    for (cursor.reset(writes); cursor.next(); ) {
+      UncommittedWrite replaced = findLatestWrite(cursor);
       if (replaced != null) {
         transaction.addDependency(replaced.writer());
       }
@@ -166,9 +169,11 @@ public final class EarlyRelease {
     }
     // CONDITION_FAILED is final, so it must not follow from a write that may abort.
     ShardMessage.Prepare prepare = (ShardMessage.Prepare) call;
-    for (Write write : prepare.writes()) {
-      if (write.asAdd() != null && hasUncommittedWrite(write.key())) {
-        return write.key();
+    for (cursor.reset(prepare.writes()); cursor.next(); ) {
+      if (cursor.locksAsAdd() && hasUncommittedWrite(cursor)) {
+        Key key = cursor.toKey();
+        cursor.reset(WriteList.EMPTY);
+        return key;
       }
     }
     for (Condition condition : prepare.conditions()) {
@@ -260,8 +265,8 @@ public final class EarlyRelease {
     }
   }
 
-  private @Nullable UncommittedWrite findLatestWrite(Key key) {
-    ArrayDeque<UncommittedWrite> writes = writesByKey.isEmpty() ? null : writesByKey.get(key);
+  private @Nullable UncommittedWrite findLatestWrite(KeyView key) {
+    ArrayDeque<UncommittedWrite> writes = writesByKey.isEmpty() ? null : writesByKey.findValue(key);
     return writes == null ? null : writes.getLast();
   }
 }

@@ -2,6 +2,7 @@ package io.probekv.core.shard.locking;
 
 import io.probekv.core.runtime.Interval;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.KeyView;
 import io.probekv.protocol.cluster.ShardStats;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,10 +25,10 @@ final class HotKeySampler {
     return hotKeys;
   }
 
-  void recordRequest(Key key) {
+  void recordRequest(KeyView key) {
     if (--requestsUntilSample == 0) {
       requestsUntilSample = SAMPLE_PERIOD;
-      Key baseKey = key.getBaseKey();
+      Key baseKey = key.toKey().getBaseKey();
       if (sampleCounts.size() < MAX_SAMPLED_KEYS || sampleCounts.containsKey(baseKey)) {
         sampleCounts.merge(baseKey, 1, Integer::sum);
       }

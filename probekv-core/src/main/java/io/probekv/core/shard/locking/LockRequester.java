@@ -1,16 +1,21 @@
 package io.probekv.core.shard.locking;
 
+import io.probekv.core.collection.KeyStrategy;
 import io.probekv.core.lock.AcquireResult;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.shard.admission.ContentionAdmission;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.stripe.StripePlanner;
+import io.probekv.protocol.Condition;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.KeyView;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteCursor;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.peer.ShardMessage;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenCustomHashSet;
+import java.util.List;
 
 /** Requests each lock of a call from the lock table, and records the access to its key. */
 final class LockRequester {
@@ -29,6 +34,11 @@ final class LockRequester {
   private final WaitDepthLimiter depthLimiter;
   private final HotKeySampler hotKeys;
   private final Listener listener;
+  private final WriteCursor cursor = new WriteCursor();
+
+  /** The keys of the current prepare's conditions that are not requested yet. */
+  private final ObjectLinkedOpenCustomHashSet<KeyView> conditionKeys =
+      new ObjectLinkedOpenCustomHashSet<>(KeyStrategy.INSTANCE);
 
   LockRequester(
       LeaderContext context,
@@ -62,8 +72,10 @@ final class LockRequester {
       return requestReadLocks(transaction, acquire, isClientCall);
     }
     // If the add fails, the next attempt is declined.
-    AcquireResult result = requestAdd(transaction, call, acquire.reservedAdd());
-    transaction.reservedAdd = acquire.reservedAdd();
+    Write.Add add = acquire.reservedAdd();
+    AcquireResult result =
+        requestAdd(transaction, acquire.waitId(), add.key(), add.delta(), add.floor());
+    transaction.reservedAdd = add;
     return result == AcquireResult.QUEUED ? 1 : 0;
   }
 
@@ -71,7 +83,8 @@ final class LockRequester {
       ShardTransaction transaction, ShardMessage.Acquire acquire, boolean isClientCall) {
     int queuedKeyCount = 0;
     transaction.readsUncommitted = acquire.readsUncommitted();
-    for (Key key : acquire.keys()) {
+    for (int i = 0; i < acquire.keys().size(); i++) {
+      Key key = acquire.keys().get(i);
       hotKeys.recordRequest(key);
       if (isClientCall) {
         planner.recordLock(key);
@@ -95,30 +108,35 @@ final class LockRequester {
   private int requestPrepareLocks(
       ShardTransaction transaction, ShardMessage.Prepare prepare, boolean isClientCall) {
     int queuedKeyCount = 0;
-    Set<Key> conditionKeys =
-        prepare.conditions().isEmpty() ? Set.of() : collectConditionKeys(prepare);
-    for (Write write : prepare.writes()) {
-      hotKeys.recordRequest(write.key());
-      Write.Add add = write.asAdd();
-      if (isClientCall && add != null) {
-        planner.recordAdd(prepare.txnId(), add);
+    List<Condition> conditions = prepare.conditions();
+    for (int i = 0; i < conditions.size(); i++) {
+      conditionKeys.add(conditions.get(i).key());
+    }
+    for (cursor.reset(prepare.writes()); cursor.next(); ) {
+      hotKeys.recordRequest(cursor);
+      if (isClientCall && cursor.locksAsAdd()) {
+        planner.recordAdd(prepare.txnId(), cursor, cursor.getDelta(), cursor.getFloor());
       } else if (isClientCall && prepare.lockToken() == 0) {
-        planner.recordLock(write.key());
+        planner.recordLock(cursor);
       }
-      admission.recordAccess(
-          transaction, write.key(), LockMode.EXCLUSIVE, transaction.readsUncommitted);
-      boolean hasCondition = !conditionKeys.isEmpty() && conditionKeys.remove(write.key());
+      admission.recordAccess(transaction, cursor, LockMode.EXCLUSIVE, transaction.readsUncommitted);
+      boolean hasCondition = !conditionKeys.isEmpty() && conditionKeys.remove(cursor);
       AcquireResult result =
-          add != null && !hasCondition
-              ? requestAdd(transaction, prepare, add)
-              : table.acquire(transaction, prepare.waitId(), write.key(), LockMode.EXCLUSIVE);
+          cursor.locksAsAdd() && !hasCondition
+              ? requestAdd(
+                  transaction, prepare.waitId(), cursor, cursor.getDelta(), cursor.getFloor())
+              : table.acquire(transaction, prepare.waitId(), cursor, LockMode.EXCLUSIVE);
       if (result == AcquireResult.CONDITION_FAILED) {
-        listener.onAddDeclined(transaction, prepare, write.key());
+        Key key = cursor.toKey();
+        cursor.reset(WriteList.EMPTY);
+        conditionKeys.clear();
+        listener.onAddDeclined(transaction, prepare, key);
         return DECLINED;
       }
       queuedKeyCount += result == AcquireResult.QUEUED ? 1 : 0;
     }
-    for (Key key : conditionKeys) {
+    while (!conditionKeys.isEmpty()) {
+      Key key = conditionKeys.removeFirst().toKey();
       AcquireResult result = requestReadLock(transaction, prepare.waitId(), key, LockMode.SHARED);
       queuedKeyCount += result == AcquireResult.QUEUED ? 1 : 0;
     }
@@ -133,16 +151,11 @@ final class LockRequester {
   }
 
   private AcquireResult requestAdd(
-      ShardTransaction transaction, ShardMessage.LockingCall call, Write.Add add) {
-    return add.equals(transaction.reservedAdd)
-            && table.getHeldMode(transaction, add.key()) == LockMode.ADD
+      ShardTransaction transaction, int waitId, KeyView key, long delta, long floor) {
+    return transaction.reservedAdd != null
+            && transaction.reservedAdd.equals(new Write.Add(key.toKey(), delta, floor))
+            && table.getHeldMode(transaction, key) == LockMode.ADD
         ? AcquireResult.GRANTED
-        : table.acquireAdd(transaction, call.waitId(), add.key(), add.delta(), add.floor());
-  }
-
-  private static Set<Key> collectConditionKeys(ShardMessage.Prepare prepare) {
-    Set<Key> keys = new LinkedHashSet<>();
-    prepare.conditions().forEach(condition -> keys.add(condition.key()));
-    return keys;
+        : table.acquireAdd(transaction, waitId, key, delta, floor);
   }
 }

@@ -1,5 +1,6 @@
 package io.probekv.core.shard.locking;
 
+import io.probekv.core.collection.LazyLists;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.lock.LockOwner;
@@ -13,7 +14,7 @@ import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction's state in a leader's memory.
+ *
+ * <p>An uncontended transaction has only this object. Its holds are flat records, and whatever a
+ * wait, a dependency or recovery needs is allocated on first use.
  *
  * <p>It goes through the phases in order, and may be released or skip to {@code ABORTING}. From
  * {@code PROPOSED} on, only its outcome releases it. The withdrawal of an attempt to commit takes
@@ -58,45 +62,17 @@ public final class ShardTransaction extends LockOwner implements StripeWriter {
   /** The cost of about 3,000 locks, which is one round of a large read. */
   private static final long MIN_LARGE_BYTES = 1 << 20;
 
-  /** A call that waits for locks. */
-  static final class Wait {
-    final ShardTransaction transaction;
-    final ShardMessage.LockingCall call;
-    long deadlineMs;
-    int queuedKeyCount;
-    boolean hasReloaded;
-
-    /** Whether it waits for the store. {@code deadlineMs} is then that of the load. */
-    boolean isLoading;
-
-    /** Whether it has waited for a permit while no other transaction held one of its locks. */
-    boolean hasAwaitedOnlyPermit;
-
-    /** Whether its deadline withdraws the attempt, instead of failing the transaction. */
-    boolean isWithdrawable;
-
-    /** The wait of the previous attempt, which this call may continue. */
-    WithdrawnWaits.@Nullable Entry withdrawnWait;
-
-    Wait(ShardTransaction transaction, ShardMessage.LockingCall call, long deadlineMs) {
-      this.transaction = transaction;
-      this.call = call;
-      this.deadlineMs = deadlineMs;
-    }
-
-    boolean isPending() {
-      return transaction.findWait(call.waitId()) == this;
-    }
-  }
-
   final long lockToken;
   final MemoryCharge charge;
 
-  /** By wait id, in the order of arrival. */
-  final Map<Integer, Wait> waits = new LinkedHashMap<>();
+  /** Its id in the {@link TransactionIndex}, or 0 once it is released. */
+  int entryId;
+
+  /** By wait id, in the order of arrival. It is null until a call waits. */
+  private @Nullable Map<Integer, CallWait> waits;
 
   Phase phase = Phase.READING;
-  boolean released;
+
   int maxSlot;
   private int unansweredCheckCount;
   private int inDoubtCheckCount;
@@ -155,7 +131,7 @@ public final class ShardTransaction extends LockOwner implements StripeWriter {
 
   /** Returns when the owner of {@code waiter} began to wait for its key. */
   public static long getWaitStartMs(Waiter waiter) {
-    Wait wait = ((ShardTransaction) waiter.getOwner()).findWait(waiter.getWaitId());
+    CallWait wait = ((ShardTransaction) waiter.getOwner()).findWait(waiter.getWaitId());
     WithdrawnWaits.Entry withdrawn = wait == null ? null : wait.withdrawnWait;
     return withdrawn != null && withdrawn.key().equals(waiter.getLock().getKey())
         ? withdrawn.queuedAtMs()
@@ -176,7 +152,7 @@ public final class ShardTransaction extends LockOwner implements StripeWriter {
 
   @Override
   public boolean isReleased() {
-    return released;
+    return entryId == 0;
   }
 
   public int getMaxSlot() {
@@ -228,7 +204,7 @@ public final class ShardTransaction extends LockOwner implements StripeWriter {
   }
 
   public int[] listWaitIds() {
-    return waits.keySet().stream().mapToInt(Integer::intValue).toArray();
+    return getWaits().stream().mapToInt(wait -> wait.call.waitId()).toArray();
   }
 
   public void startAttempt(ShardMessage.Prepare request) {
@@ -353,8 +329,8 @@ public final class ShardTransaction extends LockOwner implements StripeWriter {
 
   public void addDependency(ShardTransaction writer) {
     if (!dependencies.contains(writer)) {
-      dependencies = appendElement(dependencies, writer);
-      writer.dependents = appendElement(writer.dependents, this);
+      dependencies = LazyLists.appendElement(dependencies, writer);
+      writer.dependents = LazyLists.appendElement(writer.dependents, this);
     }
   }
 
@@ -375,21 +351,34 @@ public final class ShardTransaction extends LockOwner implements StripeWriter {
     }
   }
 
-  /** Most transactions have no dependencies, so a list is allocated with its first element. */
-  private static List<ShardTransaction> appendElement(
-      List<ShardTransaction> list, ShardTransaction element) {
-    List<ShardTransaction> result = list.isEmpty() ? new ArrayList<>(2) : list;
-    result.add(element);
-    return result;
+  public @Nullable CallWait findWait(int waitId) {
+    return waits == null ? null : waits.get(waitId);
   }
 
-  public @Nullable Wait findWait(int waitId) {
-    return waits.get(waitId);
+  boolean hasWaits() {
+    return waits != null && !waits.isEmpty();
   }
 
-  @Override
-  public LockOwner asLockOwner() {
-    return this;
+  /** Returns a view of its waiting calls, in the order of their arrival. */
+  Collection<CallWait> getWaits() {
+    return waits == null ? List.of() : waits.values();
+  }
+
+  void addWait(CallWait wait) {
+    if (waits == null) {
+      waits = new LinkedHashMap<>();
+    }
+    waits.put(wait.call.waitId(), wait);
+  }
+
+  void removeWait(CallWait wait) {
+    if (waits != null) {
+      waits.remove(wait.call.waitId(), wait);
+    }
+  }
+
+  void clearWaits() {
+    waits = null;
   }
 
   @Override

@@ -21,7 +21,7 @@ final class StalledWaitReporter {
   private static final long BATCH_DELAY_MS = 5;
   private static final int MAX_REPORTS_PER_PERIOD = 16;
 
-  private record QueuedCall(ShardTransaction.Wait callWait, long dueMs) {}
+  private record QueuedCall(CallWait callWait, long dueMs) {}
 
   private final LeaderContext context;
   private final ArrayDeque<QueuedCall> unreportedCalls = new ArrayDeque<>();
@@ -34,7 +34,7 @@ final class StalledWaitReporter {
   }
 
   /** Takes a {@code wait} whose call has just been queued. */
-  void reportIfStalled(ShardTransaction.Wait wait) {
+  void reportIfStalled(CallWait wait) {
     long nowMs = context.loop.getMonotonicMs();
     if (wait.transaction.listWaiters(wait.call.waitId()).stream()
         .anyMatch(waiter -> hasSlowHolder(waiter.getLock(), nowMs))) {
@@ -46,7 +46,7 @@ final class StalledWaitReporter {
 
   void reportLongWaits(long nowMs) {
     while (!unreportedCalls.isEmpty() && unreportedCalls.element().dueMs() <= nowMs) {
-      ShardTransaction.Wait wait = unreportedCalls.remove().callWait();
+      CallWait wait = unreportedCalls.remove().callWait();
       if (wait.isPending()) {
         addReport(wait.transaction);
       }

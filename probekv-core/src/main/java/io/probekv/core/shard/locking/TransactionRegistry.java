@@ -11,8 +11,6 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's transactions: creates and finds them, and frees everything that they hold. */
@@ -25,7 +23,7 @@ public final class TransactionRegistry {
   private final CallWaits waits;
   private final DirectWaits directWaits;
   private final PermitClient permits;
-  private final Map<TxnId, ShardTransaction> transactions = new LinkedHashMap<>();
+  private final TransactionIndex transactions = new TransactionIndex();
   private long nextLockToken;
 
   TransactionRegistry(
@@ -44,11 +42,11 @@ public final class TransactionRegistry {
 
   /** Returns a view of the transactions, oldest first. */
   public Collection<ShardTransaction> getTransactions() {
-    return transactions.values();
+    return transactions;
   }
 
   public @Nullable ShardTransaction findTransaction(TxnId txnId) {
-    return transactions.get(txnId);
+    return transactions.findTransaction(txnId);
   }
 
   /** Returns the prepare of {@code txnId} if this leader has voted on it, or null. */
@@ -66,7 +64,7 @@ public final class TransactionRegistry {
             nextLockToken++,
             context.loop.getMonotonicMs(),
             new MemoryCharge(context.loop.getMemory(), txnId));
-    transactions.put(txnId, transaction);
+    transactions.addTransaction(transaction);
     return transaction;
   }
 
@@ -109,9 +107,9 @@ public final class TransactionRegistry {
 
   /** Forgets {@code transaction}, whose outcome is known, and frees its locks. */
   public void releaseDecidedTransaction(ShardTransaction transaction) {
-    transaction.released = true;
+
     transaction.charge.setBytes(0);
-    transactions.remove(transaction.getTxnId());
+    transactions.removeTransaction(transaction);
     waits.removeWaits(transaction);
     directWaits.endWait(transaction.getTxnId(), DirectWaits.Result.CANCELLED);
     permits.releasePermit(transaction.getTxnId());
@@ -149,12 +147,16 @@ public final class TransactionRegistry {
     return abortedDependents.contains(txnId);
   }
 
+  void trimMemory() {
+    transactions.trimMemory();
+  }
+
   /** Sends the coordinators of unanswered calls to look for the next leader. */
   void close() {
-    for (ShardTransaction transaction : transactions.values()) {
+    for (ShardTransaction transaction : transactions) {
       transaction.charge.setBytes(0);
       permits.releasePermit(transaction.getTxnId());
-      transaction.waits.values().forEach(wait -> context.environment.redirectCall(wait.call));
+      transaction.getWaits().forEach(wait -> context.environment.redirectCall(wait.call));
       if (transaction.isVotePending() && transaction.request != null) {
         context.environment.redirectCall(transaction.request);
       }

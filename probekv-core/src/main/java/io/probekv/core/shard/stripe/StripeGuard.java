@@ -1,31 +1,33 @@
 package io.probekv.core.shard.stripe;
 
+import io.probekv.core.collection.FilteredKeyMap;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.shard.data.ShardData;
+import io.probekv.core.shard.data.ValueView;
 import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.storage.StoredValues;
 import io.probekv.core.stripe.StoredCounters;
 import io.probekv.core.stripe.StripePlanner;
-import io.probekv.protocol.Condition;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.KeyView;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.protocol.stripe.EpochSums;
 import io.probekv.protocol.stripe.StripeValue;
 import io.probekv.protocol.stripe.StripedCounter;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +42,7 @@ public final class StripeGuard implements LeaderComponent {
   private final LeaderContext context;
   private final ShardData data;
   private final LockTable<?> table;
-  private final Function<Key, OptionalLong> readCounter;
+  private final ToLongFunction<KeyView> readCounter;
   private final Map<Key, Integer> stripeCounts;
   private final StripePlanner planner;
   private final StripeConfirmer confirmer;
@@ -49,13 +51,13 @@ public final class StripeGuard implements LeaderComponent {
    * The undecided transactions that add stripes, by base key. Those stripes may have credits before
    * this shard learns the outcome, so the key already counts as striped.
    */
-  private final Map<Key, StripeWriter> pendingAdditions = new HashMap<>();
+  private final FilteredKeyMap<StripeWriter> pendingAdditions = new FilteredKeyMap<>();
 
   private final List<PendingMerge> pendingMerges = new ArrayList<>();
 
   /** {@code readCounter} returns the value on which escrow decides adds to a key. */
   public StripeGuard(
-      LeaderContext context, LockTable<?> table, Function<Key, OptionalLong> readCounter) {
+      LeaderContext context, LockTable<?> table, ToLongFunction<KeyView> readCounter) {
     this.context = context;
     this.table = table;
     this.readCounter = readCounter;
@@ -69,7 +71,7 @@ public final class StripeGuard implements LeaderComponent {
             context.environment.stripeSettings,
             stripeCounts,
             this::countLeasableStripes,
-            readCounter,
+            this::findBaseValue,
             this::findCachedCounter,
             context.replica::areAllVotersStreaming);
   }
@@ -95,6 +97,11 @@ public final class StripeGuard implements LeaderComponent {
     return planner;
   }
 
+  private OptionalLong findBaseValue(Key key) {
+    long value = readCounter.applyAsLong(key);
+    return value == LockTable.NO_COUNTER ? OptionalLong.empty() : OptionalLong.of(value);
+  }
+
   /** Returns the base value of the striped {@code key}, or null after starting to load it. */
   private @Nullable StripedCounter findCachedCounter(Key key) {
     if (data.isCached(key)) {
@@ -105,38 +112,41 @@ public final class StripeGuard implements LeaderComponent {
   }
 
   /** Returns whether {@code key} may hold only a part of a counter. */
-  public boolean isPart(Key key) {
-    return key.isStripe()
-        || (!stripeCounts.isEmpty() && stripeCounts.containsKey(key))
-        || hasPendingAddition(key);
-  }
-
-  /** Returns the value on which escrow decides adds to the part {@code key}, or empty for none. */
-  public OptionalLong readPart(Key key) {
-    byte[] stored = data.readLatest(key);
-    byte[] value = StoredValues.decodeValue(stored);
-    if (key.isStripe()) {
-      StripeValue stripe = StripeValue.decodeValue(value);
-      return stripe.isClosed() || mayHaveLostFirstMove(stripe)
-          ? OptionalLong.empty()
-          : OptionalLong.of(Write.AddStripes.STRIPE_BIAS + stripe.getUnmovedSum(getLossEpoch()));
-    }
-    if (value == null) {
-      return OptionalLong.empty();
-    }
-    long number =
-        StoredValues.getKind(stored) == ValueKind.STRIPED
-            ? StripedCounter.decodeValue(value).baseValue()
-            : Decimals.parseLong(value).orElseThrow();
-    return StripedCounter.isValidBaseValue(number) ? OptionalLong.of(number) : OptionalLong.empty();
+  public boolean isPart(KeyView key) {
+    return key.isStripe() || data.getStripeIndex().isStriped(key) || hasPendingAddition(key);
   }
 
   /**
-   * The base value may then account for more credits of epoch 0 than {@code stripe} has, and would
-   * hide new ones. The counter's next put or merge gives the stripe its epochs.
+   * Returns the value on which escrow decides adds to the part {@code key}, whose stored {@code
+   * value} is given, or {@link LockTable#NO_COUNTER}.
    */
-  private boolean mayHaveLostFirstMove(StripeValue stripe) {
-    return !stripe.hasEpochs() && getLossEpoch() > 0;
+  public long readPart(KeyView key, ValueView value) {
+    if (value.isMissing()) {
+      return LockTable.NO_COUNTER;
+    }
+    long decimal = value.parseDecimal();
+    boolean isBinary = decimal == Decimals.NOT_PARSED && value.getKind() == ValueKind.STRIPED;
+    long number =
+        isBinary ? StripedCounter.readBaseValue(value.getBytes(), value.getValueOffset()) : decimal;
+    if (!key.isStripe()) {
+      return StripedCounter.isValidBaseValue(number) ? number : LockTable.NO_COUNTER;
+    }
+    if (getLossEpoch() > 0) {
+      return readStripeAfterLoss(StripeValue.decodeValue(value.copyValue()));
+    }
+    return number == Decimals.NOT_PARSED || (isBinary && number == StripeValue.CLOSED_MARKER)
+        ? LockTable.NO_COUNTER
+        : Write.AddStripes.STRIPE_BIAS + number;
+  }
+
+  /**
+   * A stripe without epochs counts as closed. The base value may account for more credits of epoch
+   * 0 than it has, and would hide new ones. The counter's next put or merge gives it its epochs.
+   */
+  private long readStripeAfterLoss(StripeValue stripe) {
+    return stripe.isClosed() || !stripe.hasEpochs()
+        ? LockTable.NO_COUNTER
+        : Write.AddStripes.STRIPE_BIAS + stripe.getUnmovedSum(getLossEpoch());
   }
 
   private int getLossEpoch() {
@@ -182,55 +192,41 @@ public final class StripeGuard implements LeaderComponent {
     return stripeCount;
   }
 
-  /** Returns the keys that {@code request} may not write or check as it does. */
-  public List<Key> listRefusedKeys(StripeWriter transaction, ShardMessage.Prepare request) {
-    List<Key> keys = new ArrayList<>(0);
-    for (Write write : request.writes()) {
-      if (!isAllowed(transaction, write)) {
-        keys.add(write.key());
-      }
+  /**
+   * Returns whether {@code transaction}, which holds its key in {@code mode}, may apply {@code
+   * write}. That must be a stripe change, or a write to a {@linkplain #isPart part}.
+   */
+  public boolean allowsWrite(StripeWriter transaction, WriteCursor write, LockMode mode) {
+    if (write.isStripeChange()) {
+      return mode == LockMode.ADD && allowsChange(write.toWrite());
     }
-    for (Condition condition : request.conditions()) {
-      if (isPart(condition.key())) {
-        keys.add(condition.key());
-      }
+    if (write.isAdd()) {
+      // Escrow may accept an add to a part, but only the whole counter can decline one.
+      return mode == LockMode.ADD && StripedCounter.isValidDelta(write.getDelta());
     }
-    return keys;
+    return write.isStripe() || transaction.hasReadStripedKey(write.toKey());
   }
 
-  private boolean hasPendingAddition(Key key) {
-    StripeWriter transaction = pendingAdditions.isEmpty() ? null : pendingAdditions.get(key);
+  private boolean hasPendingAddition(KeyView key) {
+    StripeWriter transaction = pendingAdditions.isEmpty() ? null : pendingAdditions.findValue(key);
     if (transaction != null && transaction.isReleased()) {
-      pendingAdditions.remove(key);
+      pendingAdditions.remove(key.toKey());
       return false;
     }
     return transaction != null;
   }
 
-  private boolean isAllowed(StripeWriter transaction, Write write) {
-    Key key = write.key();
-    Write.AddStripes addition = write.asAddStripes();
-    if (addition != null) {
-      return addition.isMove()
-          ? canMoveCredits(transaction, key)
-              && (!(write instanceof Write.AddEpochSums move) || isCurrentMove(move))
-          : canAddStripes(transaction, addition);
-    }
-    if (!isPart(key)) {
-      return true;
-    }
-    if (write instanceof Write.Add add) {
-      // Escrow may accept an add to a part, but only the whole counter can decline one.
-      return StripedCounter.canAddToBase(add)
-          && table.getHeldMode(transaction.asLockOwner(), key) == LockMode.ADD;
-    }
-    return key.isStripe() || transaction.hasReadStripedKey(key);
+  private boolean allowsChange(Write write) {
+    Write.AddStripes addition = Objects.requireNonNull(write.asAddStripes());
+    return addition.isMove()
+        ? canMoveCredits(write.key())
+            && (!(write instanceof Write.AddEpochSums move) || isCurrentMove(move))
+        : canAddStripes(addition);
   }
 
   /** Only a base value that lists stripes can store epoch sums. */
-  private boolean canMoveCredits(StripeWriter transaction, Key key) {
-    return table.getHeldMode(transaction.asLockOwner(), key) == LockMode.ADD
-        && (key.isStripe() || stripeCounts.containsKey(key));
+  private boolean canMoveCredits(Key key) {
+    return key.isStripe() || stripeCounts.containsKey(key);
   }
 
   /**
@@ -246,15 +242,14 @@ public final class StripeGuard implements LeaderComponent {
   }
 
   /** The base value and its pending adds must be within the bounds of a striped counter. */
-  private boolean canAddStripes(StripeWriter transaction, Write.AddStripes addition) {
+  private boolean canAddStripes(Write.AddStripes addition) {
     Key key = addition.key();
     byte[] stored = data.readLatest(key);
-    return table.getHeldMode(transaction.asLockOwner(), key) == LockMode.ADD
-        && stored != null
+    return stored != null
         && StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY
         && !hasPendingAddition(key)
         && stripeCounts.getOrDefault(key, 0) == addition.currentCount()
-        && StripedCounter.isValidBaseValue(readCounter.apply(key).orElse(Long.MAX_VALUE))
+        && StripedCounter.isValidBaseValue(readCounter.applyAsLong(key))
         && Objects.requireNonNull(table.findLock(key)).listHolds().stream()
             .allMatch(hold -> StripedCounter.isValidDelta(hold.getDelta()));
   }

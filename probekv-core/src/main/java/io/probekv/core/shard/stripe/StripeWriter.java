@@ -1,11 +1,9 @@
 package io.probekv.core.shard.stripe;
 
-import io.probekv.core.lock.LockOwner;
 import io.probekv.protocol.Key;
 
 /** What {@link StripeGuard} needs of a transaction. */
 public interface StripeWriter {
-  LockOwner asLockOwner();
 
   /** Returns whether the transaction has ended on this shard. */
   boolean isReleased();
