@@ -125,7 +125,7 @@ final class Evictor {
     long position = ring.getHead();
     while (position < end) {
       int sizeBytes = entry.moveTo(ring, position).getSizeBytes();
-      copyBudgetBytes = Math.min(getMaxCopyBudgetBytes(), copyBudgetBytes + sizeBytes / 4 * 3);
+      copyBudgetBytes = Math.min(getMaxCopyBudgetBytes(), copyBudgetBytes + sizeBytes / 4 * 3L);
       if (entry.getCredit() != TableEntry.UNINDEXED) {
         evictEntry(EntryRings.toAddress(isResident, position), sizeBytes);
       } else if (isResident) {
