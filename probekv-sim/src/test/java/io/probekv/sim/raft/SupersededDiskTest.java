@@ -1,5 +1,6 @@
 package io.probekv.sim.raft;
 
+import io.probekv.protocol.peer.Incarnation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
@@ -132,6 +133,21 @@ class SupersededDiskTest {
     assertThat(second.replacementCount).isZero();
     first.killProcess();
     cluster.commitValue();
+  }
+
+  @Test
+  void onlyTheRecordOfAMemberReplacesAProcess() {
+    cluster.addVoter(4);
+    cluster.removeMember(3);
+    cluster.awaitConvergence();
+    RaftMessage refusal = new RaftMessage.Fenced(1, new Incarnation(2, 100, 12_345));
+
+    cluster.network.deliverMessage(new Envelope(3, 2, refusal));
+    cluster.runForMs(1000);
+    assertThat(second.replacementCount).isZero();
+
+    cluster.network.deliverMessage(new Envelope(4, 2, refusal));
+    cluster.waitUntil("the exit of the replaced process", () -> second.replacementCount == 1);
   }
 
   @Test

@@ -254,7 +254,9 @@ final class Replica
       return;
     }
     if (message instanceof RaftMessage.Fenced fenced) {
-      fencing.mergeIncarnations(from, List.of(fenced.current()));
+      if (recovery != null || mayBeMember(from)) {
+        fencing.mergeIncarnations(from, List.of(fenced.current()));
+      }
     } else if (message instanceof RaftMessage.StreamReply reply) {
       handleStreamReply(from, reply);
     } else if (message instanceof RaftMessage.StreamMessage request) {
@@ -262,6 +264,17 @@ final class Replica
     } else {
       handleControlMessage(from, message);
     }
+  }
+
+  /**
+   * A former member's records are stale, and decide no quorum. The local membership may be stale
+   * too, so a leader or the map must confirm it. See journal/bugs/removed-voter-fences-successor.md.
+   */
+  private boolean mayBeMember(int serverId) {
+    List<Integer> knownMembers = context.cluster.listKnownMembers(groupId);
+    return log.getMembership().isMember(serverId)
+        || knownMembers.contains(serverId)
+        || (knownMembers.isEmpty() && getLeaderId() == 0);
   }
 
   private void handleControlMessage(int from, RaftMessage message) {
