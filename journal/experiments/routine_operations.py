@@ -21,6 +21,7 @@ MAX_SERVER_COUNT = 3 if OPERATION == "restart" else 6
 FIRST_SERVER_COUNT = 3 if OPERATION == "add" else MAX_SERVER_COUNT
 ADDRESSES = [f"127.0.0.1:{BASE_PORT + 10 * index}" for index in range(MAX_SERVER_COUNT)]
 SEEDS = ",".join(ADDRESSES[:3])
+COUNTER_DIRECTORY = tempfile.TemporaryDirectory(dir="/dev/shm")
 processes: list[subprocess.Popen[bytes]] = []
 
 
@@ -39,7 +40,7 @@ def start_process(
 
 
 def start_server(directory: Path, index: int, launcher: str) -> subprocess.Popen[bytes]:
-    options = f"--data-dir {directory}/{index} --sync-counter-dir {directory} --zone {'abc'[index % 3]}"
+    options = f"--data-dir {directory}/{index} --sync-counter-dir {COUNTER_DIRECTORY.name} --zone {'abc'[index % 3]}"
     arguments = f"{launcher} server {options} --listen {ADDRESSES[index]} --seeds {SEEDS}".split()
     first_cpu = FIRST_CPU + index * CPUS_PER_SERVER
     return start_process(first_cpu, CPUS_PER_SERVER, "-Xms2g -Xmx2g", directory / f"{index}.log", arguments)
@@ -94,7 +95,7 @@ def run_operation(directory: Path) -> None:
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as directory_name:
+    with COUNTER_DIRECTORY, tempfile.TemporaryDirectory() as directory_name:
         try:
             run_operation(Path(directory_name))
         finally:
