@@ -21,3 +21,14 @@ has under 30 spellings, and is refreshed less often. The JDK's own `jdk.net.host
 
 `Dialer` replaces the two lookups of `PeerDialer` and `NettyTransport`. It tries every address, with the failed ones last. A client gives each
 1.5 s, and after a timeout resolves again until its connection timeout, because a deleted pod's address drops packets instead of refusing them.
+
+## Results
+
+Three real servers, with names in a private `/etc/hosts`, one run each.
+
+| Scenario | Before | After |
+|---|---|---|
+| Rolling restart onto new addresses: the Java client's longest pause, and its failures | 12.4 s, 6 | 0.19 s, 0 |
+| All servers restart on new addresses: the first write after the names are right | 27 s, with `jdk.net.hosts.file` | 0.3 s |
+
+No DNS server was involved, and an address that drops packets was not tried.

@@ -1,9 +1,9 @@
 package io.probekv.sim.raft;
 
-import io.probekv.protocol.peer.Incarnation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
+import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.disk.SimDisk;

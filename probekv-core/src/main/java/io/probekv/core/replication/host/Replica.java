@@ -268,7 +268,8 @@ final class Replica
 
   /**
    * A former member's records are stale, and decide no quorum. The local membership may be stale
-   * too, so a leader or the map must confirm it. See journal/bugs/removed-voter-fences-successor.md.
+   * too, so a leader or the map must confirm it. See
+   * journal/bugs/removed-voter-fences-successor.md.
    */
   private boolean mayBeMember(int serverId) {
     List<Integer> knownMembers = context.cluster.listKnownMembers(groupId);
