@@ -202,7 +202,11 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   }
 
   private void forwardProbe(TrackedTransaction txn, ProbeAttachment header, List<WaitEdge> path) {
-    if (txn.countPendingWaits() > header.width()) {
+    // Few calls of a large read are queued, so they must not use up the width. Its own probe has
+    // the whole width in each call. Another's may have none left, and still closes a cycle of two.
+    boolean isLarge = txn.isLarge() && path.size() <= 1;
+    if (txn.countPendingWaits()
+        > (isLarge ? DetectorLimits.MAX_LARGE_WAIT_COUNT : header.width())) {
       return;
     }
     List<PendingWait> waits = txn.listPendingWaits();
@@ -214,7 +218,11 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
     for (PendingWait wait : waits) {
       sendToShard(
           new DetectorMessage.WaiterProbe(
-              wait.shardId, txn.getTxnId(), wait.waitId, header.divideWidth(pathCount), path));
+              wait.shardId,
+              txn.getTxnId(),
+              wait.waitId,
+              isLarge && path.isEmpty() ? header : header.divideWidth(pathCount),
+              path));
     }
   }
 

@@ -17,6 +17,9 @@ final class DetectorLimits {
    */
   static final int PROBE_WIDTH = 8;
 
+  /** The most calls of a large transaction to which a probe is sent. */
+  static final int MAX_LARGE_WAIT_COUNT = 32;
+
   /** The limit for a probe older than one refresh interval, by which time shortcuts are faster. */
   static final int MAX_SLOW_PROBE_EDGES = 12;
 

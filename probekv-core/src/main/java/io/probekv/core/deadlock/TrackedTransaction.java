@@ -2,6 +2,7 @@ package io.probekv.core.deadlock;
 
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.InheritedAge;
+import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Shortcut.LockId;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ public class TrackedTransaction {
   boolean isBlocker;
   boolean hasSentPrepares;
   boolean isDetectionEnded;
+  private boolean isLarge;
   // The largest of its own age and the priorities of the probes that have reached it.
   long probePriority;
   boolean hasManyStalledHolds;
@@ -61,6 +63,16 @@ public class TrackedTransaction {
    */
   public final boolean isInWaitChain() {
     return isInWaitChain;
+  }
+
+  /** Takes the number of keys of each locking read. */
+  public final void recordReadSize(int keyCount) {
+    isLarge |= keyCount >= ShardMessage.LockOptions.MIN_LARGE_KEY_COUNT;
+  }
+
+  /** Returns whether one of its locking reads had many keys. */
+  public final boolean isLarge() {
+    return isLarge;
   }
 
   /** Returns whether a shard has reported that another transaction waited for one of its locks. */

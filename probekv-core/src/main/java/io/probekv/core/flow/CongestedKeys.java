@@ -9,7 +9,7 @@ import java.util.Set;
 
 /** The keys of one shard on which locking may thrash. */
 public final class CongestedKeys {
-  static final long TTL_MS = 30_000;
+  public static final long TTL_MS = 30_000;
   private static final int MAX_KEY_COUNT = 2048;
 
   /** A server leads dozens of shards, and a key may have 4 KiB. */
@@ -23,23 +23,40 @@ public final class CongestedKeys {
 
   private static final int CONFLICT_RATE_WINDOW = 64;
 
-  private final Map<Key, Long> expiryMsByKey = new FilteredKeyMap<>();
+  private static final class Mark {
+    long expiryMs;
 
-  /** The marked keys on which transactions start. Others add no permits. */
+    /**
+     * Whether the key is known to be used together with other congested keys. A chance conflict
+     * marks one of millions of keys too, and those must not add permits.
+     */
+    boolean isConfirmed;
+
+    /** Whether a transaction has started on the confirmed key. Only such keys add permits. */
+    boolean isCounted;
+  }
+
+  private final Map<Key, Mark> marks = new FilteredKeyMap<>();
+
+  /** The marked keys on which transactions start. */
   private final Set<Key> firstLockKeys = new LinkedHashSet<>();
 
+  /** Of the transactions without and with a congested lock, which mostly use different keys. */
+  private final double[] conflictRates = {2 * MIN_CONFLICT_RATE, 2 * MIN_CONFLICT_RATE};
+
+  private int countedKeyCount;
   private long keyBytes;
   private long lastThirdLockMs;
-  private double conflictRate = 2 * MIN_CONFLICT_RATE;
 
   /**
    * Notes a transaction's third or later exclusive request. Transactions with two do not thrash.
    */
-  public void recordThirdLock(Key key, boolean isQueued, long nowMs) {
+  public void recordThirdLock(Key key, boolean isQueued, boolean hasCongestedLock, long nowMs) {
     lastThirdLockMs = nowMs;
-    conflictRate += ((isQueued ? 1 : 0) - conflictRate) / CONFLICT_RATE_WINDOW;
-    if (isQueued || conflictRate > MIN_CONFLICT_RATE) {
-      markKey(key, nowMs);
+    int index = hasCongestedLock ? 1 : 0;
+    conflictRates[index] += ((isQueued ? 1 : 0) - conflictRates[index]) / CONFLICT_RATE_WINDOW;
+    if (isQueued || conflictRates[index] > MIN_CONFLICT_RATE) {
+      markKey(key, hasCongestedLock, nowMs);
     }
   }
 
@@ -49,7 +66,7 @@ public final class CongestedKeys {
    */
   public void recordBacklog(Key key, long nowMs) {
     if (!containsKey(key) || nowMs - lastThirdLockMs < TTL_MS) {
-      markKey(key, nowMs);
+      markKey(key, !containsKey(key), nowMs);
       recordFirstLocks(List.of(key));
     }
   }
@@ -58,8 +75,11 @@ public final class CongestedKeys {
   public int recordFirstLocks(List<Key> keys) {
     int markedCount = 0;
     for (Key key : keys) {
-      if (containsKey(key)) {
+      Mark mark = marks.get(key);
+      if (mark != null) {
         firstLockKeys.add(key);
+        countedKeyCount += mark.isConfirmed && !mark.isCounted ? 1 : 0;
+        mark.isCounted = mark.isConfirmed;
         markedCount++;
       }
     }
@@ -67,28 +87,39 @@ public final class CongestedKeys {
   }
 
   public boolean containsKey(Key key) {
-    return expiryMsByKey.containsKey(key);
+    return marks.containsKey(key);
   }
 
   public List<Key> listFirstLockKeys() {
     return List.copyOf(firstLockKeys);
   }
 
-  public int getFirstLockKeyCount() {
-    return firstLockKeys.size();
+  /** Returns the number of keys that add permits, and at least 1 if any key needs a permit. */
+  public int getCountedKeyCount() {
+    return Math.max(countedKeyCount, firstLockKeys.isEmpty() ? 0 : 1);
   }
 
   public void removeExpiredKeys(long nowMs) {
-    if (expiryMsByKey.values().removeIf(expiryMs -> expiryMs <= nowMs)) {
-      firstLockKeys.retainAll(expiryMsByKey.keySet());
-      keyBytes = sumKeyBytes(expiryMsByKey.keySet());
+    if (marks.values().removeIf(mark -> mark.expiryMs <= nowMs)) {
+      firstLockKeys.retainAll(marks.keySet());
+      countedKeyCount = (int) marks.values().stream().filter(mark -> mark.isCounted).count();
+      keyBytes = sumKeyBytes(marks.keySet());
     }
   }
 
-  public void markKey(Key key, long nowMs) {
-    if (hasRoom(expiryMsByKey.size(), keyBytes) || containsKey(key)) {
-      keyBytes += expiryMsByKey.put(key, nowMs + TTL_MS) == null ? key.getBytes().length : 0;
+  /** Adds or renews the mark of {@code key}. A confirmed mark stays confirmed. */
+  public void markKey(Key key, boolean isConfirmed, long nowMs) {
+    Mark mark = marks.get(key);
+    if (mark == null) {
+      if (!hasRoom(marks.size(), keyBytes)) {
+        return;
+      }
+      mark = new Mark();
+      marks.put(key, mark);
+      keyBytes += key.getBytes().length;
     }
+    mark.expiryMs = nowMs + TTL_MS;
+    mark.isConfirmed |= isConfirmed;
   }
 
   /** Returns whether a table of {@code keyCount} keys with {@code keyBytes} takes another. */

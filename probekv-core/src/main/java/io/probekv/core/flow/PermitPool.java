@@ -11,20 +11,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the transactions that run on the congested keys of a group of shards, and adapts the limit
- * to their conflict rate. It affects only throughput, so it lives in one leader's memory.
+ * Limits the transactions that run on the congested keys of a group of shards, or the large ones.
+ * It affects only throughput, so it lives in one leader's memory.
  */
 public final class PermitPool {
   /** Requests and permits expire unless their shard repeats them. */
   public static final long LEASE_MS = 1000;
-
-  private static final int MIN_PERMIT_COUNT = 4;
-  private static final double MIN_PERMITS_PER_KEY = 0.08;
-
-  /** The limit on the depth of waits hides conflicts, so the adaptation alone may not stop. */
-  private static final double MAX_PERMITS_PER_KEY = 0.5;
-
-  private static final double ADAPTATION_GAIN = 0.002;
 
   /**
    * A retry that passes the backlog takes {@code firstSeenMs} and {@code age} from its head.
@@ -52,6 +44,7 @@ public final class PermitPool {
   private final int shardId;
   private final ObjIntConsumer<PermitMessage> sender;
   private final QueuePolicy policy;
+  private final PermitLimit limit;
   private final Object2ObjectLinkedOpenHashMap<TxnId, Entry> backlog =
       new Object2ObjectLinkedOpenHashMap<>();
   private final PermitLeases permits = new PermitLeases();
@@ -59,24 +52,19 @@ public final class PermitPool {
   private int congestedKeyCount;
   private long nextNoticeMs = Long.MIN_VALUE;
   private PermitMessage.Backlog noticedBacklog = PermitMessage.Backlog.NONE;
-  private double permitsPerKey = 2 * MIN_PERMITS_PER_KEY;
 
   /** {@code sender} sends a message to a server. */
   public PermitPool(
-      FlowSettings settings, int shardId, ObjIntConsumer<PermitMessage> sender, long nowMs) {
+      FlowSettings settings,
+      PermitLimit limit,
+      int shardId,
+      ObjIntConsumer<PermitMessage> sender,
+      long nowMs) {
+    this.limit = limit;
     this.settings = settings;
     this.shardId = shardId;
     this.sender = sender;
     policy = new QueuePolicy(settings, settings.permitWaitMs(), nowMs);
-  }
-
-  /** Returns the least limit of a pool with {@code keyCount} congested keys. */
-  public static int computeMinLimit(int keyCount) {
-    return computeLimit(MIN_PERMITS_PER_KEY, keyCount);
-  }
-
-  private static int computeLimit(double permitsPerKey, int keyCount) {
-    return MIN_PERMIT_COUNT + (int) (permitsPerKey * keyCount);
   }
 
   public void requestPermit(int senderId, PermitMessage.RequestPermit request, long nowMs) {
@@ -98,7 +86,7 @@ public final class PermitPool {
             - (previous == null ? 0 : previous.request().congestedKeyCount());
     if (request.isAdmitted()) {
       backlog.remove(request.txnId());
-      adaptLimit(request.conflictSample());
+      limit.adaptLimit(request.conflictSample(), false, !backlog.isEmpty());
       renewLease(entry);
       entry.otherCalls().forEach(call -> sendReply(call, PermitMessage.Status.GRANTED));
     } else if (permits.hasLease(request.txnId())) {
@@ -125,8 +113,9 @@ public final class PermitPool {
 
   public void releasePermit(PermitMessage.ReleasePermit release, long nowMs) {
     backlog.remove(release.txnId());
+    boolean endsLease = permits.hasLease(release.txnId());
     permits.removeLease(release.txnId());
-    adaptLimit(release.conflictSample());
+    limit.adaptLimit(release.conflictSample(), endsLease, !backlog.isEmpty());
     grantPermits(nowMs);
   }
 
@@ -167,20 +156,8 @@ public final class PermitPool {
         : PermitMessage.Backlog.SHORT;
   }
 
-  private void adaptLimit(int conflictSample) {
-    // A limit that delays no request has no effect on the conflict rate.
-    if (conflictSample != PermitMessage.NO_SAMPLE && !backlog.isEmpty()) {
-      double error = settings.blockedShare() - conflictSample / permitsPerKey;
-      double adapted = permitsPerKey * (1 + ADAPTATION_GAIN * error);
-      permitsPerKey = Math.max(MIN_PERMITS_PER_KEY, Math.min(MAX_PERMITS_PER_KEY, adapted));
-    }
-  }
-
-  /** A stalled key alone is no evidence of congestion, so there is no limit without such keys. */
   private int getLimit() {
-    return congestedKeyCount == 0
-        ? Integer.MAX_VALUE
-        : computeLimit(permitsPerKey, congestedKeyCount);
+    return limit.getLimit(congestedKeyCount);
   }
 
   private void grantPermits(long nowMs) {

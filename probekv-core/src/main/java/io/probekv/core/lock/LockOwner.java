@@ -15,7 +15,9 @@ public class LockOwner {
     /** Its coordinator was sent a blocking notice. */
     NOTICE_SENT(2),
     /** It blocks another transaction, on any shard. */
-    BLOCKS_OTHERS(4);
+    BLOCKS_OTHERS(4),
+    /** One of its reads has many keys, on all shards together. */
+    LARGE(8);
 
     private final int mask;
 

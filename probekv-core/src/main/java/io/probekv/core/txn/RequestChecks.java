@@ -29,6 +29,7 @@ final class RequestChecks {
     if (transaction.getOptions().readOnly()) {
       return read.exclusive() ? "a read-only transaction cannot lock keys for update" : null;
     }
+    transaction.recordReadSize(read.keys().size());
     return transaction.getLocks().addKeys(read.keys());
   }
 

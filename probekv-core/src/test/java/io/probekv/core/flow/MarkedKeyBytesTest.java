@@ -18,7 +18,7 @@ final class MarkedKeyBytesTest {
       long nowMs = round * CongestedKeys.TTL_MS;
       List<Key> keys = createKeys(keyBytes, round);
       table.removeExpiredKeys(nowMs);
-      keys.forEach(key -> table.markKey(key, nowMs));
+      keys.forEach(key -> table.markKey(key, true, nowMs));
 
       assertThat(keys.stream().filter(table::containsKey).count()).isEqualTo(expectedCount);
     }

@@ -84,6 +84,7 @@ public sealed interface ShardMessage extends PeerMessage
    * @param first whether the transaction holds no lock yet, so admission control may refuse it
    * @param hasCongestedLock whether the transaction has locked a congested key, and so needs no
    *     further permit
+   * @param isLarge whether one read of the transaction has {@link #MIN_LARGE_KEY_COUNT} keys
    */
   record LockOptions(
       @Fixed long age,
@@ -92,7 +93,10 @@ public sealed interface ShardMessage extends PeerMessage
       int remainingMs,
       boolean first,
       @Nullable ProbeAttachment probes,
-      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean hasCongestedLock) {}
+      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean hasCongestedLock,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean isLarge) {
+    public static final int MIN_LARGE_KEY_COUNT = 64;
+  }
 
   /**
    * Locks and reads {@code keys}.
@@ -436,7 +440,7 @@ public sealed interface ShardMessage extends PeerMessage
     /**
      * Asks for a permit, or takes or renews one for a transaction that {@code isAdmitted}. The
      * sender has {@code congestedKeyCount} congested keys, and the transaction starts on {@code
-     * requestedKeyCount} of them.
+     * requestedKeyCount} of them. A transaction that {@code isLarge} uses a pool of its own.
      */
     @Tag(70)
     record RequestPermit(
@@ -448,7 +452,8 @@ public sealed interface ShardMessage extends PeerMessage
         int congestedKeyCount,
         int requestedKeyCount,
         boolean isAdmitted,
-        int conflictSample)
+        int conflictSample,
+        @Since(value = ClusterVersions.THIRD, ignorable = true) boolean isLarge)
         implements PermitMessage {}
 
     /** Answers {@link RequestPermit}. */
@@ -470,7 +475,12 @@ public sealed interface ShardMessage extends PeerMessage
 
     /** Returns a permit, or cancels a request. */
     @Tag(72)
-    record ReleasePermit(int shardId, int senderShardId, TxnId txnId, int conflictSample)
+    record ReleasePermit(
+        int shardId,
+        int senderShardId,
+        TxnId txnId,
+        int conflictSample,
+        @Since(value = ClusterVersions.THIRD, ignorable = true) boolean isLarge)
         implements PermitMessage {}
   }
 }

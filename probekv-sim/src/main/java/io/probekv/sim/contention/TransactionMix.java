@@ -49,6 +49,11 @@ final class TransactionMix {
       description = "The small transactions are the checkouts of payments-locking.")
   boolean runsCheckouts;
 
+  @Option(
+      names = "--customer-share",
+      description = "The share of transfers between two of 100,000 other accounts.")
+  double customerShare;
+
   @Option(names = "--record", description = "Small transactions first lock an idempotency record.")
   boolean locksRecord;
 
@@ -68,6 +73,8 @@ final class TransactionMix {
       keys.add(Key.of("customer:" + random.nextInt(1_000_000)));
       keys.addAll(drawAccounts(indexes, random.nextInt(10) == 0 ? random.nextInt(2, 4) : 1));
       keys.add(Key.of("fee:" + random.nextInt(16)));
+    } else if (customerShare > 0 && random.nextDouble() < customerShare) {
+      keys.addAll(drawAccounts(random.ints(accountCount, accountCount + 100_000), 2));
     } else {
       keys.addAll(drawAccounts(indexes, random.nextInt(minKeyCount, maxKeyCount + 1)));
     }

@@ -2,9 +2,13 @@ package io.probekv.core.shard.admission;
 
 import io.probekv.core.flow.CongestedKeys;
 import io.probekv.core.flow.FlowSettings;
+import io.probekv.core.flow.KeyPermitLimit;
+import io.probekv.core.flow.LargePermitLimit;
 import io.probekv.core.flow.PermitPool;
 import io.probekv.core.lock.Lock;
+import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.LockTable;
+import io.probekv.core.lock.Waiter;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.protocol.Key;
@@ -60,13 +64,21 @@ public final class PermitClient {
     final Key key;
     final int keyCount;
     final int poolShardId;
+    final boolean isLarge;
 
     /** The time of its deferral, and then of its admission. */
     long sinceMs;
 
     int conflictSample = PermitMessage.NO_SAMPLE;
 
-    Requester(ShardMessage.Acquire call, long createdMs, Key key, int keyCount, int poolShardId) {
+    Requester(
+        ShardMessage.Acquire call,
+        long createdMs,
+        Key key,
+        int keyCount,
+        int poolShardId,
+        boolean isLarge) {
+      this.isLarge = isLarge;
       this.call = call;
       this.createdMs = createdMs;
       this.key = key;
@@ -89,10 +101,12 @@ public final class PermitClient {
   private final CongestedKeys congestedKeys;
   private final Listener listener;
   private final PermitPool ownPool;
+  private final PermitPool ownLargePool;
   private final Map<TxnId, Requester> deferred = new LinkedHashMap<>();
   private final Map<TxnId, Requester> admitted = new LinkedHashMap<>();
   private int unansweredRoundCount;
   private long poolFullUntilMs;
+  private long largeLimitedUntilMs = Long.MIN_VALUE;
   private long backlogUntilMs = Long.MIN_VALUE;
   private long longBacklogUntilMs = Long.MIN_VALUE;
   private long overloadedUntilMs = Long.MIN_VALUE;
@@ -114,8 +128,21 @@ public final class PermitClient {
     this.ownPool =
         new PermitPool(
             settings,
+            new KeyPermitLimit(settings),
             context.shardId,
             (message, serverId) -> loop.send(serverId, message),
+            loop.getMonotonicMs());
+    // No large transaction presumes a permit, so the shards need no notices.
+    this.ownLargePool =
+        new PermitPool(
+            settings,
+            new LargePermitLimit(),
+            context.shardId,
+            (message, serverId) -> {
+              if (message instanceof PermitMessage.PermitReply) {
+                loop.send(serverId, message);
+              }
+            },
             loop.getMonotonicMs());
   }
 
@@ -131,7 +158,7 @@ public final class PermitClient {
     int keyCount = congestedKeys.recordFirstLocks(call.keys());
     // All calls of a reader may need a permit. They use one pool, so that none waits for a second.
     int poolShardId = findPoolShardId(call.mode() == LockMode.SHARED ? 1 : getPoolCount());
-    Requester requester = new Requester(call, createdMs, key, keyCount, poolShardId);
+    Requester requester = new Requester(call, createdMs, key, keyCount, poolShardId, false);
     if (mayPresumePermit && presumesFreePermit()) {
       takePermit(requester);
       return false;
@@ -139,6 +166,32 @@ public final class PermitClient {
     deferred.put(call.txnId(), requester);
     sendRequest(requester);
     return true;
+  }
+
+  /**
+   * Like {@link #requestPermit}, for a large transaction. It needs a permit only while large
+   * transactions conflict on this shard, and then from the cluster's pool for those.
+   */
+  boolean requestLargePermit(ShardMessage.Acquire call, long createdMs) {
+    if (loop.getMonotonicMs() >= largeLimitedUntilMs
+        || admitted.containsKey(call.txnId())
+        || deferred.containsKey(call.txnId())) {
+      return false;
+    }
+    Requester requester =
+        new Requester(call, createdMs, call.keys().get(0), 1, findPoolShardId(1), true);
+    deferred.put(call.txnId(), requester);
+    sendRequest(requester);
+    return true;
+  }
+
+  /** Notes that the large {@code txnId} needs a key of another, which waits for a lock itself. */
+  void recordLargeConflict(TxnId txnId) {
+    largeLimitedUntilMs = loop.getMonotonicMs() + CongestedKeys.TTL_MS;
+    Requester requester = admitted.get(txnId);
+    if (requester != null && requester.isLarge) {
+      requester.conflictSample = 1;
+    }
   }
 
   /** Returns whether the pool has recently refused a request. */
@@ -149,6 +202,21 @@ public final class PermitClient {
   /** Returns whether {@code key} is congested, and its pool has recently had a backlog. */
   public boolean hasBacklog(Key key) {
     return loop.getMonotonicMs() < backlogUntilMs && congestedKeys.containsKey(key);
+  }
+
+  /**
+   * Returns whether the owner of {@code waiter} may hold a contended lock. One that waits for its
+   * first congested key has only private locks.
+   */
+  public boolean isBlockedHolder(Waiter waiter) {
+    LockOwner owner = waiter.getOwner();
+    Requester requester = admitted.get(owner.getTxnId());
+    boolean isStarting =
+        requester != null
+            && requester.call.waitId() == waiter.getWaitId()
+            && !owner.hasFlag(LockOwner.Flag.BLOCKS_OTHERS)
+            && !owner.hasSeveralWaiters();
+    return owner.mayBlockOthers() && !isStarting;
   }
 
   public boolean hasLongBacklog() {
@@ -194,9 +262,9 @@ public final class PermitClient {
 
   public void handleMessage(int senderId, PermitMessage message) {
     if (message instanceof PermitMessage.RequestPermit request) {
-      ownPool.requestPermit(senderId, request, loop.getMonotonicMs());
+      getOwnPool(request.isLarge()).requestPermit(senderId, request, loop.getMonotonicMs());
     } else if (message instanceof PermitMessage.ReleasePermit release) {
-      ownPool.releasePermit(release, loop.getMonotonicMs());
+      getOwnPool(release.isLarge()).releasePermit(release, loop.getMonotonicMs());
     } else if (message instanceof PermitMessage.PoolFull notice) {
       recordFullPool(notice.backlog());
     } else {
@@ -206,6 +274,7 @@ public final class PermitClient {
 
   void tickOwnPool(long nowMs) {
     ownPool.tick(nowMs);
+    ownLargePool.tick(nowMs);
   }
 
   /**
@@ -222,7 +291,10 @@ public final class PermitClient {
     }
     for (Requester requester : admitted.values()) {
       long elapsedMs = nowMs - requester.sinceMs;
-      if (nowMs - requester.createdMs >= RESEND_INTERVAL_MS && elapsedMs < MAX_RENEWAL_MS) {
+      // Its pool may have one permit, which a stalled large transaction must not keep.
+      if (!requester.isLarge
+          && nowMs - requester.createdMs >= RESEND_INTERVAL_MS
+          && elapsedMs < MAX_RENEWAL_MS) {
         sendToPool(createRequest(requester, true));
       }
     }
@@ -233,6 +305,10 @@ public final class PermitClient {
     return Math.max(1, Integer.highestOneBit(shardCount / SHARDS_PER_POOL));
   }
 
+  private PermitPool getOwnPool(boolean isLarge) {
+    return isLarge ? ownLargePool : ownPool;
+  }
+
   private PermitMessage.RequestPermit createRequest(Requester requester, boolean isAdmitted) {
     return new PermitMessage.RequestPermit(
         requester.poolShardId,
@@ -240,10 +316,11 @@ public final class PermitClient {
         requester.call.txnId(),
         requester.call.options().age(),
         requester.call.options().remainingMs(),
-        congestedKeys.getFirstLockKeyCount(),
+        congestedKeys.getCountedKeyCount(),
         requester.keyCount,
         isAdmitted,
-        requester.takeConflictSample());
+        requester.takeConflictSample(),
+        requester.isLarge);
   }
 
   private void handleReply(PermitMessage.PermitReply reply) {
@@ -254,14 +331,17 @@ public final class PermitClient {
     if (requester == null) {
       return;
     }
-    if (reply.hasBacklog()) {
+    if (reply.hasBacklog() && requester.isLarge) {
+      largeLimitedUntilMs = loop.getMonotonicMs() + CongestedKeys.TTL_MS;
+    } else if (reply.hasBacklog()) {
       recordFullPool(PermitMessage.Backlog.SHORT);
       congestedKeys.recordBacklog(requester.key, loop.getMonotonicMs());
     }
     if (reply.status() == PermitMessage.Status.GRANTED) {
       admitRequester(requester);
     } else if (reply.status() == PermitMessage.Status.REFUSED) {
-      overloadedUntilMs = loop.getMonotonicMs() + settings.maxBurstMs();
+      overloadedUntilMs =
+          requester.isLarge ? overloadedUntilMs : loop.getMonotonicMs() + settings.maxBurstMs();
       listener.onCallRefused(requester.call, requester.key);
     }
   }
@@ -270,7 +350,7 @@ public final class PermitClient {
   private boolean presumesFreePermit() {
     return deferred.isEmpty()
         && loop.getMonotonicMs() >= poolFullUntilMs
-        && admitted.size() < PermitPool.computeMinLimit(congestedKeys.getFirstLockKeyCount());
+        && admitted.size() < KeyPermitLimit.computeMinLimit(congestedKeys.getCountedKeyCount());
   }
 
   private void recordFullPool(PermitMessage.Backlog backlog) {
@@ -294,15 +374,15 @@ public final class PermitClient {
     requester.sinceMs = loop.getMonotonicMs();
     admitted.put(txnId, requester);
     listener.onCallAdmitted(requester.call);
+    if (requester.isLarge) {
+      return;
+    }
     Lock lock = table.findLock(requester.key);
     if (countSerialWaiters(requester) > MAX_QUEUE_LENGTH_WITH_PERMIT) {
       releasePermit(txnId);
     } else {
       requester.conflictSample =
-          lock == null
-              ? 0
-              : lock.listWaiters(waiter -> waiter.getOwner().mayBlockOthers(), MAX_CONFLICT_SAMPLE)
-                  .size();
+          lock == null ? 0 : lock.listWaiters(this::isBlockedHolder, MAX_CONFLICT_SAMPLE).size();
     }
   }
 
@@ -317,7 +397,8 @@ public final class PermitClient {
     sendToPool(request);
 
     if (unansweredRoundCount == MAX_UNANSWERED_ROUNDS && requester.poolShardId != context.shardId) {
-      ownPool.requestPermit(loop.getServerId(), request, loop.getMonotonicMs());
+      getOwnPool(request.isLarge())
+          .requestPermit(loop.getServerId(), request, loop.getMonotonicMs());
     }
   }
 
@@ -328,9 +409,10 @@ public final class PermitClient {
               requester.poolShardId,
               context.shardId,
               requester.call.txnId(),
-              requester.takeConflictSample());
+              requester.takeConflictSample(),
+              requester.isLarge);
       sendToPool(release);
-      ownPool.releasePermit(release, loop.getMonotonicMs());
+      getOwnPool(release.isLarge()).releasePermit(release, loop.getMonotonicMs());
     }
   }
 

@@ -212,7 +212,9 @@ public final class DirectLocker implements LeaderComponent {
     for (Key key : request.keys()) {
       locks.getStripes().getPlanner().recordLock(key);
       if (request.exclusive()) {
-        locks.getAdmission().recordExclusiveRequest(key, request.stepCount(), isQueued);
+        locks
+            .getAdmission()
+            .recordExclusiveRequest(key, request.stepCount(), isQueued, request.hasCongestedLock());
       }
     }
     return transaction;

@@ -38,7 +38,10 @@ public final class WaitDepthLimiter {
   /** Reports that a transaction that holds a lock has queued for {@code key}. */
   void onHolderQueued(Key key) {
     LockOwner holder = findLimitedHolder(key);
-    if (holder != null) {
+    Lock lock = holder == null ? null : table.findLock(key);
+    if (holder != null
+        && lock != null
+        && !lock.listWaiters(permits::isBlockedHolder, 1).isEmpty()) {
       notifyHolder(holder, null);
     }
   }
@@ -48,7 +51,7 @@ public final class WaitDepthLimiter {
     Lock lock = table.findLock(key);
     LockOwner holder = findLimitedHolder(key);
     if (lock != null && holder != null) {
-      lock.listWaiters(waiter -> waiter.getOwner().mayBlockOthers(), MAX_REPORTED_WAITER_COUNT)
+      lock.listWaiters(permits::isBlockedHolder, MAX_REPORTED_WAITER_COUNT)
           .forEach(waiter -> notifyHolder(holder, nominateVictim(waiter, holder)));
     }
   }

@@ -97,7 +97,8 @@ public abstract class CoordinatorOperation extends PendingRequest {
         timeoutMs == 0 ? 0 : (int) Math.max(1, timeoutMs - transaction.getElapsedMs()),
         first,
         probes,
-        locks.hasCongestedLock());
+        locks.hasCongestedLock(),
+        transaction.isLarge());
   }
 
   /** Takes a response that is neither a redirect nor an unhandled rejection. */

@@ -1,0 +1,48 @@
+package io.probekv.core.flow;
+
+import io.probekv.protocol.peer.ShardMessage.PermitMessage;
+
+/** A number of permits for each congested key, at which a set share of their holders is blocked. */
+public final class KeyPermitLimit implements PermitLimit {
+  private static final int MIN_PERMIT_COUNT = 4;
+  private static final double MIN_PERMITS_PER_KEY = 0.08;
+
+  /** The limit on the depth of waits hides conflicts, so the adaptation alone may not stop. */
+  private static final double MAX_PERMITS_PER_KEY = 0.5;
+
+  private static final double ADAPTATION_GAIN = 0.002;
+
+  private final double blockedShare;
+  private double permitsPerKey = 2 * MIN_PERMITS_PER_KEY;
+
+  public KeyPermitLimit(FlowSettings settings) {
+    blockedShare = settings.blockedShare();
+  }
+
+  /** Returns the least limit of a pool with {@code keyCount} congested keys. */
+  public static int computeMinLimit(int keyCount) {
+    return computeLimit(MIN_PERMITS_PER_KEY, keyCount);
+  }
+
+  /** A stalled key alone is no evidence of congestion, so there is no limit without such keys. */
+  @Override
+  public int getLimit(int congestedKeyCount) {
+    return congestedKeyCount == 0
+        ? Integer.MAX_VALUE
+        : computeLimit(permitsPerKey, congestedKeyCount);
+  }
+
+  @Override
+  public void adaptLimit(int conflictSample, boolean endsLease, boolean hasBacklog) {
+    // A limit that delays no request has no effect on the conflict rate.
+    if (conflictSample != PermitMessage.NO_SAMPLE && hasBacklog) {
+      double error = blockedShare - conflictSample / permitsPerKey;
+      double adapted = permitsPerKey * (1 + ADAPTATION_GAIN * error);
+      permitsPerKey = Math.max(MIN_PERMITS_PER_KEY, Math.min(MAX_PERMITS_PER_KEY, adapted));
+    }
+  }
+
+  private static int computeLimit(double permitsPerKey, int keyCount) {
+    return MIN_PERMIT_COUNT + (int) (permitsPerKey * keyCount);
+  }
+}

@@ -1,0 +1,44 @@
+package io.probekv.core.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.Key;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Wallets and customers share a shard, and both are locked in a transaction's third step. */
+class CongestedKeysTest {
+  private final CongestedKeys keys = new CongestedKeys();
+  private final List<Key> wallets = createKeys("wallet:", 30);
+  private final List<Key> customers = createKeys("customer:", 500);
+
+  @Test
+  void conflictsOnWalletsMarkNoCustomer() {
+    createKeys("warm-up:", 100).forEach(key -> keys.recordThirdLock(key, false, false, 0));
+
+    for (int i = 0; i < customers.size(); i++) {
+      keys.recordThirdLock(wallets.get(i % wallets.size()), true, true, 0);
+      keys.recordThirdLock(customers.get(i), false, false, 0);
+    }
+
+    assertThat(wallets).allMatch(keys::containsKey);
+    assertThat(customers).noneMatch(keys::containsKey);
+  }
+
+  @Test
+  void chanceConflictsOnCustomersAddNoPermits() {
+    wallets.forEach(key -> keys.recordThirdLock(key, true, true, 0));
+    customers.forEach(key -> keys.recordThirdLock(key, true, false, 0));
+
+    keys.recordFirstLocks(wallets);
+    keys.recordFirstLocks(customers);
+    customers.forEach(key -> keys.recordBacklog(key, 0));
+
+    assertThat(keys.getCountedKeyCount()).isEqualTo(wallets.size());
+  }
+
+  private static List<Key> createKeys(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(index -> Key.of(prefix + index)).toList();
+  }
+}
