@@ -5,6 +5,7 @@ import io.probekv.core.txn.ClientSession;
 import io.probekv.core.txn.Coordinator;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
@@ -29,6 +30,8 @@ final class WarmUpClient {
   private static final int COLD_KEY_COUNT = 4000;
   private static final int HOT_KEY_COUNT = 40;
   private static final int LOCK_TIMEOUT_MS = 200;
+  private static final int RECORD_BYTES = 32;
+  private static final long RECORD_TTL_MS = 1000;
   private static final TxnOptions OPTIONS =
       new TxnOptions(false, 0, LOCK_TIMEOUT_MS, "warm-up", true, true);
 
@@ -75,9 +78,10 @@ final class WarmUpClient {
           if (reply instanceof Reply.Failure) {
             sendRequest(new TxnRequest.Rollback(handle), ignored -> {});
           } else {
-            keys.forEach(
-                locked ->
-                    writes.put(locked, new Write.Put(locked, Decimals.formatLong(handle), 0)));
+            writes.put(key, new Write.Put(key, Decimals.formatLong(handle), 0));
+            if (keys.size() > 1) {
+              writes.put(keys.get(1), createRecord(keys.get(1)));
+            }
             lockNextKey(handle, writes, keyCount, remainingReadCount - 1);
           }
         });
@@ -96,6 +100,13 @@ final class WarmUpClient {
             onCommitted.run();
           }
         });
+  }
+
+  /** Half of the records expire, as those of idempotent calls do. */
+  private Write createRecord(Key key) {
+    return loop.getRandom().nextBoolean()
+        ? new Write.Put(key, new byte[RECORD_BYTES], 0)
+        : new Write.Put(key, new byte[RECORD_BYTES], RECORD_TTL_MS, ValueKind.RECORD);
   }
 
   private Key drawKey(int keyCount) {

@@ -106,6 +106,10 @@ final class WarmUpCluster {
     node.getReplicaHost().disableElectionLog();
     node.start();
     new WarmUpClient(loop, node.getCoordinator(), onCommitted).startTransactions();
+    // The other shards keep the compiled code valid for a cluster without a feed.
+    for (int shardId = 1; shardId <= SHARD_COUNT / 2; shardId++) {
+      new WarmUpFeedReader(loop, node.getShardHost(), shardId).pollShard();
+    }
   }
 
   private void sendMessage(int senderId, int targetId, PeerMessage message) {
