@@ -1,7 +1,6 @@
 package io.probekv.protocol;
 
 import io.probekv.protocol.wire.InlineWrites;
-import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.WireReader;
 import io.probekv.protocol.wire.WireWriter;
 import java.util.Arrays;
@@ -14,7 +13,8 @@ import java.util.Arrays;
  * for (cursor.reset(writes); cursor.next(); ) { ... }
  * }</pre>
  *
- * <p>A cursor references its list until {@link #next} returns false or it is reset.
+ * <p>A cursor references its list until it is reset, and a large one until {@link #next} returns
+ * false.
  */
 public final class WriteCursor implements KeyView {
   // The tags of the variants of Write.
@@ -27,6 +27,11 @@ public final class WriteCursor implements KeyView {
   /** Bounds what a put, a delete or an add needs beyond its key and value. */
   static final int MAX_OVERHEAD_BYTES = 36;
 
+  private static final int MAX_RETAINED_BYTES = 64 << 10;
+  private static final int PLAIN_CODE = ValueKind.PLAIN.toByte();
+  private static final int LAST_ORIGINAL_KIND_CODE = ValueKind.STRIPED.toByte();
+
+  // A cursor lives long, so each reference that it stores costs a collector barrier with a fence.
   private final WireReader input = new WireReader(WriteList.EMPTY.bytes);
   private WriteList list = WriteList.EMPTY;
   private int index;
@@ -37,35 +42,31 @@ public final class WriteCursor implements KeyView {
   private int valueOffset;
   private int valueLength;
   private long ttlMs;
-  private ValueKind valueKind = ValueKind.PLAIN;
+  private int kindCode;
   private long delta;
   private long floor;
 
   /** Positions this cursor before the first of {@code writes}. */
   public WriteCursor reset(WriteList writes) {
-    list = writes;
-    index = -1;
-    input.reset(writes.bytes, 0, writes.bytes.length);
+    moveBefore(writes, 0);
     return this;
   }
 
   /** Advances to the next write, and returns whether there is one. */
   public boolean next() {
     if (!input.hasRemaining()) {
-      reset(WriteList.EMPTY);
+      if (list.bytes.length > MAX_RETAINED_BYTES) {
+ reset(WriteList.EMPTY);
+}
       return false;
     }
-    index++;
     readWrite();
     return true;
   }
 
   /** Positions this cursor on a write. {@link #next} continues after it. */
   public WriteCursor moveTo(WriteList writes, int writeIndex) {
-    int startOffset = writes.getStartOffset(writeIndex);
-    list = writes;
-    index = writeIndex;
-    input.reset(writes.bytes, startOffset, writes.bytes.length - startOffset);
+    moveBefore(writes, writeIndex);
     readWrite();
     return this;
   }
@@ -119,7 +120,7 @@ public final class WriteCursor implements KeyView {
 
   /** Returns {@link ValueKind#PLAIN} unless the write is a put. */
   public ValueKind getValueKind() {
-    return valueKind;
+    return ValueKind.fromByte(kindCode);
   }
 
   /** Returns the offset of a put's value in {@link #getKeyBuffer}. */
@@ -177,7 +178,7 @@ public final class WriteCursor implements KeyView {
 
   public Write toWrite() {
     return switch (tag) {
-      case PUT_TAG -> new Write.Put(toKey(), copyValue(), ttlMs, valueKind);
+      case PUT_TAG -> new Write.Put(toKey(), copyValue(), ttlMs, getValueKind());
       case DELETE_TAG -> new Write.Delete(toKey());
       case ADD_TAG -> new Write.Add(toKey(), delta, floor);
       default -> InlineWrites.read(list.bytes, list.getStartOffset(index));
@@ -199,35 +200,26 @@ public final class WriteCursor implements KeyView {
 
   /** Returns whether the write's encoding in a message needs an envelope. */
   boolean isAddition() {
-    return isStripeChange() || isAddedKind(valueKind);
+    return isStripeChange() || isAddedKind(kindCode);
   }
 
-  static boolean isAddedKind(ValueKind kind) {
-    return kind.compareTo(ValueKind.STRIPED) > 0;
+  static boolean isAddedKind(int kindCode) {
+    return kindCode > LAST_ORIGINAL_KIND_CODE;
   }
 
-  /**
-   * Validates the write at {@code offset} of a message, and returns its end offset. Of a stripe
-   * change it reads only the tag, because the envelope has some of its components.
-   */
-  int parseWrite(byte[] buffer, int offset, int limit) {
-    input.reset(buffer, offset, limit - offset);
-    tag = input.readByte();
-    if (tag > ADD_EPOCH_SUMS_TAG) {
-      throw new MalformedMessageException("unknown tag " + tag);
+  @SuppressWarnings("ReferenceEquality") // It only avoids a redundant store.
+  private void moveBefore(WriteList writes, int writeIndex) {
+    if (list != writes) {
+      list = writes;
     }
-    if (!isStripeChange()) {
-      readComponents();
-    }
-    return input.getPosition();
+    index = writeIndex - 1;
+    int startOffset = writes.getStartOffset(writeIndex);
+    input.reset(writes.bytes, startOffset, writes.getEndOffset() - startOffset);
   }
 
   private void readWrite() {
+    index++;
     tag = input.readByte();
-    readComponents();
-  }
-
-  private void readComponents() {
     keyLength = input.readVarInt();
     stripeIndex = WireReader.toStripeIndex(keyLength);
     if (stripeIndex != 0) {
@@ -236,14 +228,14 @@ public final class WriteCursor implements KeyView {
     keyOffset = input.skipBytes(keyLength);
     valueLength = 0;
     ttlMs = 0;
-    valueKind = ValueKind.PLAIN;
+    kindCode = PLAIN_CODE;
     if (tag == ADD_TAG) {
       delta = input.readVarLong();
       floor = input.readFixedLong();
     } else if (tag == PUT_TAG) {
       readValue();
       ttlMs = input.readVarLong();
-      valueKind = ValueKind.fromByte(input.readByte());
+      kindCode = input.readByte();
     } else if (tag != DELETE_TAG) {
       readStripeChange();
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * code that is not on the path of every commit.
  */
 public final class WriteList extends AbstractList<Write> implements RandomAccess {
-  public static final WriteList EMPTY = new WriteList(new byte[0], new int[0], 0, false);
+  public static final WriteList EMPTY = new WriteList(new byte[0], 0, new int[0], 0, false);
 
   // Each write has these fields in the index.
   private static final int END_OFFSET = 0;
@@ -33,16 +33,18 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
   /** An index starts no larger than this, so a false count cannot allocate more than its writes. */
   private static final int MAX_INITIAL_COUNT = 1024;
 
-  /** The writes as {@link InlineWrites} encodes them. */
+  /** Has the writes from {@link #firstOffset} on, as {@link InlineWrites} encodes them. */
   final byte[] bytes;
 
+  private final int firstOffset;
   private final int[] index;
-  private final long sizeBytes;
+  private final int sizeBytes;
   private final boolean hasAdditions;
   private Write @Nullable [] decodedWrites;
 
-  private WriteList(byte[] bytes, int[] index, long sizeBytes, boolean hasAdditions) {
+  private WriteList(byte[] bytes, int firstOffset, int[] index, int sizeBytes, boolean hasAdditions) {
     this.bytes = bytes;
+    this.firstOffset = firstOffset;
     this.index = index;
     this.sizeBytes = sizeBytes;
     this.hasAdditions = hasAdditions;
@@ -68,7 +70,7 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
   }
 
   /**
-   * Validates and copies the next {@code count} writes of {@code input}. Returns null, and consumes
+   * Validates the next {@code count} writes of {@code input}. Returns null, and consumes
    * nothing, if one of them uses an addition, which only the envelope's reader can decode.
    */
   public static @Nullable WriteList tryRead(WireReader input, int count) {
@@ -76,31 +78,67 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
       return EMPTY;
     }
     int startOffset = input.getPosition();
-    int limit = startOffset + input.getRemainingBytes();
+    int remainingBytes = input.getRemainingBytes();
+    byte[] buffer = input.getBuffer();
     int[] index = new int[Math.min(count, MAX_INITIAL_COUNT) * FIELD_COUNT];
-    WriteCursor cursor = new WriteCursor();
-    long sizeBytes = 0;
-    int offset = startOffset;
+    int sizeBytes = 0;
     for (int i = 0; i < count; i++) {
-      offset = cursor.parseWrite(input.getBuffer(), offset, limit);
-      if (cursor.isAddition()) {
-        return null;
-      }
       if (i * FIELD_COUNT == index.length) {
         index = Arrays.copyOf(index, Math.min(count, 2 * i) * FIELD_COUNT);
       }
-      index[i * FIELD_COUNT + END_OFFSET] = offset - startOffset;
-      int keyEnd = cursor.getKeyOffset() + cursor.getKeyLength();
-      int baseHash = KeyHashes.computeBaseHash(input.getBuffer(), cursor.getKeyOffset(), keyEnd);
-      index[i * FIELD_COUNT + HASH] = KeyHashes.toStripeHash(baseHash, cursor.getStripeIndex());
-      sizeBytes += cursor.getSizeBytes();
+      int writeBytes = validateWrite(input, index, i * FIELD_COUNT);
+      if (writeBytes < 0) {
+        input.reset(buffer, startOffset, remainingBytes);
+        return null;
+      }
+      index[i * FIELD_COUNT + END_OFFSET] = input.getPosition() - startOffset;
+      sizeBytes += writeBytes;
     }
-    return new WriteList(input.readRaw(offset - startOffset), index, sizeBytes, false);
+    return input.isBufferShared()
+        ? new WriteList(buffer, startOffset, index, sizeBytes, false)
+        : new WriteList(
+            Arrays.copyOfRange(buffer, startOffset, input.getPosition()), 0, index, sizeBytes, false);
+  }
+
+  /**
+   * Skips one write, and stores its hash among its {@code fields}. Returns its {@link
+   * Write#getSizeBytes}, or -1 unless it is a put, a delete or an add without an addition.
+   */
+  private static int validateWrite(WireReader input, int[] index, int fields) {
+    int tag = input.readByte();
+    if (tag > WriteCursor.ADD_TAG) {
+      return -1;
+    }
+    int keyLength = input.readVarInt();
+    int stripeIndex = WireReader.toStripeIndex(keyLength);
+    keyLength = stripeIndex == 0 ? keyLength : input.readVarInt();
+    int keyOffset = input.skipBytes(keyLength);
+    int baseHash = KeyHashes.computeBaseHash(input.getBuffer(), keyOffset, keyOffset + keyLength);
+    index[fields + HASH] = KeyHashes.toStripeHash(baseHash, stripeIndex);
+    if (tag == WriteCursor.PUT_TAG) {
+      int valueLength = input.readVarInt();
+      input.skipBytes(valueLength);
+      input.readVarLong(); // ttlMs
+      return WriteCursor.isAddedKind(input.readByte()) ? -1 : keyLength + valueLength;
+    }
+    if (tag == WriteCursor.ADD_TAG) {
+      input.readVarLong(); // delta
+      input.skipBytes(Long.BYTES); // floor
+    }
+    return keyLength;
+  }
+
+  /** Returns these writes in an array of their own, if they share a message's. */
+  public WriteList detachBuffer() {
+    return firstOffset == 0
+        ? this
+        : new WriteList(
+            Arrays.copyOfRange(bytes, firstOffset, getEndOffset()), 0, index, sizeBytes, hasAdditions);
   }
 
   /** Appends the writes, without their count. None may {@link #hasAdditions use an addition}. */
   public void writeBody(WireWriter output) {
-    output.writeRaw(bytes, 0, bytes.length);
+    output.writeRaw(bytes, firstOffset, getEndOffset() - firstOffset);
   }
 
   /** Returns whether a write needs an envelope: only those that maintain stripes do. */
@@ -159,15 +197,24 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
       builder.appendCopy(cursor.moveTo(this, writeIndexes[i]));
     }
     return new WriteList(
-        builder.output.getBuffer(), builder.index, builder.sizeBytes, builder.hasAdditions);
+        builder.output.getBuffer(), 0, builder.index, builder.sizeBytes, builder.hasAdditions);
   }
 
   int getStartOffset(int writeIndex) {
-    return writeIndex == 0 ? 0 : getEndOffset(writeIndex - 1);
+    return writeIndex == 0 ? firstOffset : getEndOffset(writeIndex - 1);
+  }
+
+  int getEndOffset() {
+    return getStartOffset(size());
   }
 
   int getEndOffset(int writeIndex) {
-    return index[writeIndex * FIELD_COUNT + END_OFFSET];
+    return firstOffset + index[writeIndex * FIELD_COUNT + END_OFFSET];
+  }
+
+  /** Like {@link WriteCursor#locksAsAdd}, without reading the rest of the write. */
+  public boolean locksAsAdd(int writeIndex) {
+    return bytes[getStartOffset(writeIndex)] >= WriteCursor.ADD_TAG;
   }
 
   /** Equals the {@link Key#hashCode} of a write's key. */
@@ -199,7 +246,7 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
     private WireWriter output;
     private int[] index;
     private int count;
-    private long sizeBytes;
+    private int sizeBytes;
     private boolean hasAdditions;
 
     public Builder() {
@@ -236,7 +283,7 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
       output.writeRaw(buffer, valueOffset, valueLength);
       output.writeVarLong(ttlMs);
       output.writeByte(kind.toByte());
-      hasAdditions |= WriteCursor.isAddedKind(kind);
+      hasAdditions |= WriteCursor.isAddedKind(kind.toByte());
       endWrite(key.getKeyLength() + valueLength, key.getKeyHash(), 0);
     }
 
@@ -263,7 +310,7 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
       WriteList source = cursor.getList();
       int startOffset = source.getStartOffset(cursor.getIndex());
       int fields = cursor.getIndex() * FIELD_COUNT;
-      output.writeRaw(source.bytes, startOffset, source.index[fields + END_OFFSET] - startOffset);
+      output.writeRaw(source.bytes, startOffset, source.getEndOffset(cursor.getIndex()) - startOffset);
       hasAdditions |= cursor.isAddition();
       endWrite(cursor.getSizeBytes(), source.index[fields + HASH], source.index[fields + SLOT]);
     }
@@ -274,7 +321,7 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
           count == 0
               ? EMPTY
               : new WriteList(
-                  output.toByteArray(),
+                  output.toByteArray(), 0,
                   Arrays.copyOf(index, count * FIELD_COUNT),
                   sizeBytes,
                   hasAdditions);

@@ -36,6 +36,12 @@ final class WriteListTest {
       Encoded message = ENCODED.decode(bytes);
       assertThat(ENCODED.encode(message)).isEqualTo(bytes);
       assertSameWrites(message.writes(), writes);
+      Encoded shared = ENCODED.decode(new WireReader(bytes).shareBuffer());
+      assertThat(ENCODED.encode(shared)).isEqualTo(bytes);
+      assertSameWrites(shared.writes(), writes);
+      WriteList detached = shared.writes().detachBuffer();
+      Arrays.fill(bytes, (byte) 0);
+      assertSameWrites(detached, writes);
     }
   }
 
@@ -64,7 +70,7 @@ final class WriteListTest {
     WriteList.Builder builder = new WriteList.Builder();
     for (int i = 0; i < ITERATION_COUNT; i++) {
       List<Write> writes = createWrites(random.nextInt(8));
-      WriteList list = ENCODED.decode(encodeWrites(writes)).writes();
+      WriteList list = ENCODED.decode(new WireReader(encodeWrites(writes)).shareBuffer()).writes();
       int[] groups = random.ints(writes.size(), 0, 2).toArray();
       List<Write> expected = new ArrayList<>();
       for (cursor.reset(list); cursor.next(); ) {
@@ -102,7 +108,8 @@ final class WriteListTest {
                   && cursor.isPut() == write instanceof Write.Put
                   && cursor.isDelete() == write instanceof Write.Delete
                   && cursor.isAdd() == write instanceof Write.Add
-                  && cursor.locksAsAdd() == (add != null)
+                  && actual.locksAsAdd(cursor.getIndex()) == (add != null)
+ && cursor.locksAsAdd() == (add != null)
                   && (add == null
                       || (cursor.getDelta() == add.delta() && cursor.getFloor() == add.floor())))
           .as("the cursor at %s", write)

@@ -360,6 +360,7 @@ public final class Shard implements StateMachine {
   }
 
   void tick(long periodMs) {
+    state.getTransactions().detachWaitingPrepares();
     fenceCharge.setBytes(state.getTransactions().estimateFenceBytes());
     long chargedBefore = environment.clock.getPhysicalMicros() - PREPARE_CHARGE_DELAY_MICROS;
     prepareCharge.setBytes(

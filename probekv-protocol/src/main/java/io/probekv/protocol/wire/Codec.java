@@ -83,7 +83,11 @@ public final class Codec<T> {
 
   /** Decodes {@code bytes} as exactly one value, or throws {@link MalformedMessageException}. */
   public T decode(byte[] bytes) {
-    WireReader input = new WireReader(bytes);
+    return decode(new WireReader(bytes));
+  }
+
+  /** Likewise, for the rest of {@code input}. */
+  public T decode(WireReader input) {
     T value = read(input);
     if (input.hasRemaining()) {
       throw new MalformedMessageException(

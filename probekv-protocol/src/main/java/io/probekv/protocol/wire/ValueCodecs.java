@@ -1,5 +1,6 @@
 package io.probekv.protocol.wire;
 
+import java.util.Collections;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteList;
@@ -153,6 +154,9 @@ final class ValueCodecs {
 
   static List<?> readList(TypeCodec element, WireReader input) {
     int count = input.readCount();
+    if (count == 0 && input.isBufferShared()) {
+      return Collections.emptyList();
+    }
     List<Object> values = new ArrayList<>(Math.min(count, MAX_INITIAL_CAPACITY));
     for (int i = 0; i < count; i++) {
       values.add(element.readValue(input));

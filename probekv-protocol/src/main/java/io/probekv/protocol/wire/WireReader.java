@@ -16,6 +16,7 @@ public final class WireReader {
   private byte[] buffer;
   private int limit;
   private int position;
+  private boolean isBufferShared;
 
   /**
    * The reader whose {@link #remainingElementCount} this one uses: itself, unless it is a slice.
@@ -42,8 +43,24 @@ public final class WireReader {
   /** Continues with another range, so that one reader serves many buffers. */
   public void reset(byte[] newBuffer, int offset, int length) {
     position = Objects.checkFromIndexSize(offset, length, newBuffer.length);
-    buffer = newBuffer;
+    if (buffer != newBuffer) {
+      buffer = newBuffer;
+    }
     limit = offset + length;
+  }
+
+  /**
+   * Lets the values that this reader decodes refer to its buffer instead of copying from it. The
+   * buffer must never change, and each such value keeps all of it from being collected. Their
+   * lists may be unmodifiable.
+   */
+  public WireReader shareBuffer() {
+    isBufferShared = true;
+    return this;
+  }
+
+  public boolean isBufferShared() {
+    return root.isBufferShared;
   }
 
   /** Returns the backing array, which the caller must not modify. */

@@ -24,8 +24,6 @@ final class Evictor {
   private final long limitBytes;
   private final int stepBytes;
   private final List<LongSupplier> evictionLimits = new ArrayList<>();
-  private final TableEntry entry = new TableEntry();
-  private final TableEntry copy = new TableEntry();
 
   /** A lower bound of {@link #computeEvictionLimit}, which never decreases. */
   private long knownEvictionLimit;
@@ -114,8 +112,10 @@ final class Evictor {
   /** Evicts at least one entry, and about one step's, before {@code evictionLimit}. */
   private void evictEntries(boolean isResident, long evictionLimit) {
     SegmentRing ring = rings.getRing(isResident);
+    TableEntry entry = new TableEntry();
     long end = Math.min(Math.min(evictionLimit, ring.getTail()), ring.getHead() + stepBytes + 1);
-    // The misses of this pass overlap.
+    // The misses within each of these two passes overlap.
+    touchedSum += ring.touchRecords(end);
     for (long position = ring.getHead(); position < end; ) {
       if (entry.moveTo(ring, position).getCredit() != TableEntry.UNINDEXED) {
         touchedSum += index.touchHome(entry.getKeyHash());
@@ -127,7 +127,7 @@ final class Evictor {
       int sizeBytes = entry.moveTo(ring, position).getSizeBytes();
       copyBudgetBytes = Math.min(getMaxCopyBudgetBytes(), copyBudgetBytes + sizeBytes / 4 * 3L);
       if (entry.getCredit() != TableEntry.UNINDEXED) {
-        evictEntry(EntryRings.toAddress(isResident, position), sizeBytes);
+        evictEntry(entry, EntryRings.toAddress(isResident, position), sizeBytes);
       } else if (isResident) {
         rings.residentGarbageBytes -= sizeBytes;
       }
@@ -136,20 +136,21 @@ final class Evictor {
     ring.advanceHead(position);
   }
 
-  private void evictEntry(int address, int sizeBytes) {
+  private void evictEntry(TableEntry entry, int address, int sizeBytes) {
     int cell = index.getCell(entry.getKeyHash(), address);
     long journalPosition = entry.getJournalPosition();
     if (entry.getCredit() > 0 && copyBudgetBytes > 0) {
       copyBudgetBytes -= sizeBytes;
       long position = rings.resident.appendRecord(sizeBytes);
       entry.copyTo(rings.resident, position, sizeBytes);
-      copy.moveTo(rings.resident, position).setCredit(entry.getCredit() - 1);
+      entry.moveTo(rings.resident, position).setCredit(entry.getCredit() - 1);
       index.setAddress(cell, EntryRings.toAddress(true, position));
     } else if (EntryRings.isResident(address)
         && entry.isWritten()
         && journalPosition >= rings.journal.getHead()) {
       // The store may still lack the value, so its copy in the journal takes over.
-      copy.moveTo(rings.journal, journalPosition).setCredit(entry.getCredit());
+      int credit = entry.getCredit();
+      entry.moveTo(rings.journal, journalPosition).setCredit(credit);
       index.setAddress(cell, EntryRings.toAddress(false, journalPosition));
     } else {
       index.removeCell(cell);

@@ -98,6 +98,17 @@ final class SegmentRing {
     return Math.min(tail, (position & -segmentBytes) + Bytes.alignUp(usedBytes, segmentBytes));
   }
 
+  /** Loads the first segment's records before {@code end} into the CPU's cache. */
+  int touchRecords(long end) {
+    byte[] segment = getSegment(head);
+    int endOffset = (int) Math.min(segment.length, getOffset(head) + end - head);
+    int sum = 0;
+    for (int offset = getOffset(head); offset < endOffset; offset += TableEntry.LINE_BYTES) {
+      sum += segment[offset];
+    }
+    return sum;
+  }
+
   /** Drops the records before {@code position}, which is that of a record, or the tail. */
   void advanceHead(long position) {
     long newHead = position;

@@ -64,7 +64,6 @@ public final class ShardData {
   private final KeyLoader loader;
   private final ValueTable cache;
   private final UndoLog undoLog;
-  private final NewValue newValue;
   private final DirtyEntries dirty = new DirtyEntries();
   private final Store store;
   private final StripeIndex stripeIndex = new StripeIndex();
@@ -95,7 +94,6 @@ public final class ShardData {
     this.loader = loader;
     this.cache = loader.getCache();
     this.undoLog = cache.getUndoLog();
-    this.newValue = cache.getNewValue();
     this.store = store;
     this.openTimestamp = openTimestamp;
     this.firstValidPosition = cache.markGenerationStart();
@@ -157,7 +155,7 @@ public final class ShardData {
     if (store.mayContain(StoreKeys.encodeDataKey(key)) || cache.isFull()) {
       return false;
     }
-    cache.loadValue(key, newValue.setStored(null));
+    cache.loadValue(key, cache.getNewValue().setStored(null));
     return true;
   }
 
@@ -177,7 +175,7 @@ public final class ShardData {
       if (lookup == null || cache.isFull()) {
         uncachedKeys.add(key);
       } else {
-        cache.loadValue(key, newValue.setStored(lookup.value()));
+        cache.loadValue(key, cache.getNewValue().setStored(lookup.value()));
       }
     }
     return uncachedKeys;
@@ -199,7 +197,7 @@ public final class ShardData {
   /** Caches what the store has for {@code key}, unless it is cached. */
   void cacheValue(Key key, byte @Nullable [] stored) {
     if (!isCached(key)) {
-      cache.loadValue(key, newValue.setStored(stored));
+      cache.loadValue(key, cache.getNewValue().setStored(stored));
     }
   }
 
@@ -216,7 +214,7 @@ public final class ShardData {
     }
     TableEntry entry = findEntry(key);
     if (entry == null || entry.getExpiry() == expiry) {
-      replaceValue(key, newValue.setStored(null), timestamp, false);
+      replaceValue(key, cache.getNewValue().setStored(null), timestamp, false);
     }
     return true;
   }
@@ -262,7 +260,7 @@ public final class ShardData {
   public void putValue(
       KeyView key, byte @Nullable [] stored, long commitTimestamp, boolean keepsHistory) {
     stripeIndex.recordValue(key, StoredCounters.getStripeCount(stored), commitTimestamp);
-    replaceValue(key, newValue.setStored(stored), commitTimestamp, keepsHistory);
+    replaceValue(key, cache.getNewValue().setStored(stored), commitTimestamp, keepsHistory);
   }
 
   /** Like {@link #putValue}, for the put at {@code cursor}. */
@@ -273,13 +271,13 @@ public final class ShardData {
             ? StripedCounter.decodeValue(cursor.copyValue()).stripeCount()
             : 0;
     stripeIndex.recordValue(cursor, stripeCount, commitTimestamp);
-    newValue.set(
+    NewValue value = cache.getNewValue().set(
         cursor.getKeyBuffer(),
         cursor.getValueOffset(),
         cursor.getValueLength(),
         expiry,
         cursor.getValueKind());
-    replaceValue(cursor, newValue, commitTimestamp, keepsHistory);
+    replaceValue(cursor, value, commitTimestamp, keepsHistory);
   }
 
   public void addDelta(KeyView key, long delta, long commitTimestamp) {
@@ -508,7 +506,7 @@ public final class ShardData {
     Store.Lookup lookup =
         store.mayContain(storeKey) ? store.findInMemory(storeKey) : Store.Lookup.ABSENT;
     byte[] stored = lookup != null ? lookup.value() : loader.readBlocking(store, storeKey);
-    return cache.loadValue(key, newValue.setStored(stored));
+    return cache.loadValue(key, cache.getNewValue().setStored(stored));
   }
 
   private TableEntry readEntry(KeyView key) {
@@ -533,7 +531,7 @@ public final class ShardData {
       KeyView key, TableEntry entry, byte[] sum, long delta, long commitTimestamp) {
     recordWrite(key, entry, commitTimestamp);
     int undoReference = undoLog.appendImage(entry, true, delta, commitTimestamp);
-    cache.putValue(key, true, newValue.setStored(sum), commitTimestamp, undoReference, dirty);
+    cache.putValue(key, true, cache.getNewValue().setStored(sum), commitTimestamp, undoReference, dirty);
   }
 
   /** Precedes a write of {@code key}, whose {@code entry} is null if it is not cached. */

@@ -27,6 +27,12 @@ public final class ValueTable {
 
   private static final int MIN_CELL_COUNT = 16;
 
+  /**
+   * The movable views are replaced this often, which keeps them in the young generation. Storing a
+   * reference in an old object costs a memory fence, which waits for every missed store before it.
+   */
+  private static final int VIEW_LIFETIME_LOOKUPS = 1024;
+
   /** Any counter, or 15 bytes without a TTL. */
   private static final int MAX_SMALL_FIELD_BYTES = ValueFields.STORED_HEADER_BYTES + 16;
 
@@ -47,9 +53,10 @@ public final class ValueTable {
   private final UndoLog undoLog;
   private final Evictor evictor;
   private final KeyPrefetcher prefetcher;
-  private final TableEntry entry = new TableEntry();
-  private final TableEntry copy = new TableEntry();
-  private final NewValue newValue = new NewValue();
+  private TableEntry entry = new TableEntry();
+  private TableEntry copy = new TableEntry();
+  private NewValue newValue = new NewValue();
+  private int lookupCount;
 
   /** The index cell of the current entry, or {@code NOT_FOUND} if the last lookup failed. */
   private int cell;
@@ -148,6 +155,11 @@ public final class ValueTable {
 
   /** Makes the entry of {@code key} current. It is valid until the next call of this table. */
   @Nullable TableEntry findEntry(KeyView key) {
+    if (++lookupCount % VIEW_LIFETIME_LOOKUPS == 0) {
+      entry = new TableEntry();
+      copy = new TableEntry();
+      newValue = new NewValue();
+    }
     int hash = key.getKeyHash();
     for (cell = index.findFirst(hash); cell >= 0; cell = index.findNext(hash, cell)) {
       if (rings.moveEntry(entry, index.getAddress(cell)).hasKeyBytes(key)) {

@@ -1,5 +1,6 @@
 package io.probekv.core.shard.state;
 
+import io.probekv.protocol.WriteList;
 import io.probekv.core.shard.data.KeyPrefetcher;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.protocol.Key;
@@ -12,7 +13,6 @@ public final class CommandPrefetcher {
   private final ShardData data;
   private final LoggedTransactions transactions;
   private final KeyPrefetcher prefetcher;
-  private final WriteCursor cursor = new WriteCursor();
 
   public CommandPrefetcher(ShardState state, KeyPrefetcher prefetcher) {
     this.data = state.getData();
@@ -40,10 +40,12 @@ public final class CommandPrefetcher {
       prefetcher.addWrites(prepares.get(i).writes());
     }
     prefetcher.prefetchKeys();
+    WriteCursor cursor = new WriteCursor();
     List<Key> counters = new ArrayList<>(0);
     for (int i = 0; i < prepares.size(); i++) {
-      for (cursor.reset(prepares.get(i).writes()); cursor.next(); ) {
-        if (cursor.locksAsAdd() && !data.isCached(cursor)) {
+      WriteList writes = prepares.get(i).writes();
+      for (int j = 0; j < writes.size(); j++) {
+        if (writes.locksAsAdd(j) && !data.isCached(cursor.moveTo(writes, j))) {
           counters.add(cursor.toKey());
         }
       }

@@ -85,6 +85,16 @@ public final class LoggedTransactions {
         .sum();
   }
 
+  /** Frees the log entries of the prepares that have waited since the previous call. */
+  public void detachWaitingPrepares() {
+    for (PreparedTransaction transaction : prepared.values()) {
+      if (transaction.hasWaitedOneTick) {
+        transaction.detachPrepare();
+      }
+      transaction.hasWaitedOneTick = true;
+    }
+  }
+
   public boolean hasPrepareWithTtl() {
     return prepared.values().stream()
         .anyMatch(
@@ -124,12 +134,12 @@ public final class LoggedTransactions {
 
   /** Returns the prepares whose outcome record has not been applied. */
   public List<ShardCommand.Prepare> listPrepares() {
-    return prepared.values().stream().map(transaction -> transaction.prepare).toList();
+    return prepared.values().stream().map(PreparedTransaction::detachPrepare).toList();
   }
 
   /** Returns the prepare of {@code txnId}, whose outcome record must not have been applied. */
   public ShardCommand.Prepare getPrepare(TxnId txnId) {
-    return Objects.requireNonNull(prepared.get(txnId)).prepare;
+    return Objects.requireNonNull(prepared.get(txnId)).detachPrepare();
   }
 
   /** Returns the writes of {@code txnId}, or an empty list if it is not prepared. */

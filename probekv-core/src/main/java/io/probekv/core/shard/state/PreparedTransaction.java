@@ -16,8 +16,16 @@ final class PreparedTransaction {
   /** Another participant has reported that it votes after this timestamp. It is not stored. */
   long queuedTimestamp;
 
+  boolean hasWaitedOneTick;
+
   PreparedTransaction(ShardCommand.Prepare prepare) {
     this.prepare = prepare;
+  }
+
+  /** Returns the prepare, which from now on does not keep its whole log entry in memory. */
+  ShardCommand.Prepare detachPrepare() {
+    prepare = prepare.detachEntry();
+    return prepare;
   }
 
   boolean isDecided() {

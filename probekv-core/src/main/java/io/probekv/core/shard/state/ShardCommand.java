@@ -1,5 +1,6 @@
 package io.probekv.core.shard.state;
 
+import io.probekv.protocol.wire.WireReader;
 import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.core.legacy.ShardFormat1;
 import io.probekv.core.legacy.ShardFormat2;
@@ -36,11 +37,11 @@ public sealed interface ShardCommand {
       this(ShardMetadata.FORMAT_VERSION, commands);
     }
 
-    /** Decodes a log entry of this or an earlier format. */
+    /** Decodes a log entry of this or an earlier format. Its prepares share {@code entry}. */
     public static Batch decodeEntry(byte[] entry) {
       return ShardFormat1.hasVersion(entry)
           ? ShardFormat1.decodeBatch(entry)
-          : ShardFormat2.upgradeBatch(CODEC.decode(entry));
+          : ShardFormat2.upgradeBatch(CODEC.decode(new WireReader(entry).shareBuffer()));
     }
   }
 
@@ -84,17 +85,28 @@ public sealed interface ShardCommand {
     Prepare resolveDependency(TxnId writerId, long commitTimestamp) {
       List<TxnId> remaining = new ArrayList<>(dependencies);
       remaining.remove(writerId);
+      return copyWith(Math.max(timestamp, commitTimestamp + 1), writes, remaining);
+    }
+
+    /** Returns this prepare without a reference to its log entry. */
+    @SuppressWarnings("ReferenceEquality") // A detached list returns itself.
+    Prepare detachEntry() {
+      WriteList detached = writes.detachBuffer();
+      return detached == writes ? this : copyWith(timestamp, detached, dependencies);
+    }
+
+    private Prepare copyWith(long newTimestamp, WriteList newWrites, List<TxnId> newDependencies) {
       return new Prepare(
           txnId,
           age,
           startTimestamp,
-          Math.max(timestamp, commitTimestamp + 1),
+          newTimestamp,
           shardTime,
           participants,
-          writes,
+          newWrites,
           replacements,
           readKeys,
-          remaining,
+          newDependencies,
           lossEpoch);
     }
   }

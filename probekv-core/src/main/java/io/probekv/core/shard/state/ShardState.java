@@ -35,6 +35,9 @@ public final class ShardState {
   /** The usual bound on the age of a replica's last cutoff. */
   private static final long MAX_CUTOFF_AGE_MICROS = 300_000;
 
+  /** A report of work may read the clock, so small commits share one. */
+  private static final int MIN_REPORTED_KEY_COUNT = 32;
+
   private final int shardId;
   private final HybridClock clock;
   private final IntConsumer recordKeyWork;
@@ -53,6 +56,7 @@ public final class ShardState {
   private ShardCommand.ClockReading clockReading = new ShardCommand.ClockReading(0, 0);
   private boolean isLeading;
   private long commitCount;
+  private int unreportedKeyCount;
 
   /** Values that had expired at this timestamp may be deleted. */
   private long sweptTimestamp;
@@ -415,7 +419,11 @@ public final class ShardState {
               + prepare.dependencies());
     }
     observeTimestamp(commitTimestamp);
-    recordKeyWork.accept(prepare.writes().size());
+    unreportedKeyCount += prepare.writes().size();
+    if (unreportedKeyCount >= MIN_REPORTED_KEY_COUNT) {
+      recordKeyWork.accept(unreportedKeyCount);
+      unreportedKeyCount = 0;
+    }
     applier.applyWrites(prepare, commitTimestamp, isLeading);
     transactions.addCommit(prepare, commitTimestamp);
     long waitMs = computeTtlWaitMs(prepare, commitTimestamp);
