@@ -56,8 +56,8 @@ public final class WriteCursor implements KeyView {
   public boolean next() {
     if (!input.hasRemaining()) {
       if (list.bytes.length > MAX_RETAINED_BYTES) {
- reset(WriteList.EMPTY);
-}
+        reset(WriteList.EMPTY);
+      }
       return false;
     }
     readWrite();

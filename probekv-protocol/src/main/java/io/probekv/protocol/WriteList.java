@@ -42,7 +42,8 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
   private final boolean hasAdditions;
   private Write @Nullable [] decodedWrites;
 
-  private WriteList(byte[] bytes, int firstOffset, int[] index, int sizeBytes, boolean hasAdditions) {
+  private WriteList(
+      byte[] bytes, int firstOffset, int[] index, int sizeBytes, boolean hasAdditions) {
     this.bytes = bytes;
     this.firstOffset = firstOffset;
     this.index = index;
@@ -70,8 +71,8 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
   }
 
   /**
-   * Validates the next {@code count} writes of {@code input}. Returns null, and consumes
-   * nothing, if one of them uses an addition, which only the envelope's reader can decode.
+   * Validates the next {@code count} writes of {@code input}. Returns null, and consumes nothing,
+   * if one of them uses an addition, which only the envelope's reader can decode.
    */
   public static @Nullable WriteList tryRead(WireReader input, int count) {
     if (count == 0) {
@@ -97,7 +98,11 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
     return input.isBufferShared()
         ? new WriteList(buffer, startOffset, index, sizeBytes, false)
         : new WriteList(
-            Arrays.copyOfRange(buffer, startOffset, input.getPosition()), 0, index, sizeBytes, false);
+            Arrays.copyOfRange(buffer, startOffset, input.getPosition()),
+            0,
+            index,
+            sizeBytes,
+            false);
   }
 
   /**
@@ -133,7 +138,11 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
     return firstOffset == 0
         ? this
         : new WriteList(
-            Arrays.copyOfRange(bytes, firstOffset, getEndOffset()), 0, index, sizeBytes, hasAdditions);
+            Arrays.copyOfRange(bytes, firstOffset, getEndOffset()),
+            0,
+            index,
+            sizeBytes,
+            hasAdditions);
   }
 
   /** Appends the writes, without their count. None may {@link #hasAdditions use an addition}. */
@@ -310,7 +319,8 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
       WriteList source = cursor.getList();
       int startOffset = source.getStartOffset(cursor.getIndex());
       int fields = cursor.getIndex() * FIELD_COUNT;
-      output.writeRaw(source.bytes, startOffset, source.getEndOffset(cursor.getIndex()) - startOffset);
+      output.writeRaw(
+          source.bytes, startOffset, source.getEndOffset(cursor.getIndex()) - startOffset);
       hasAdditions |= cursor.isAddition();
       endWrite(cursor.getSizeBytes(), source.index[fields + HASH], source.index[fields + SLOT]);
     }
@@ -321,7 +331,8 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
           count == 0
               ? EMPTY
               : new WriteList(
-                  output.toByteArray(), 0,
+                  output.toByteArray(),
+                  0,
                   Arrays.copyOf(index, count * FIELD_COUNT),
                   sizeBytes,
                   hasAdditions);

@@ -109,7 +109,7 @@ final class WriteListTest {
                   && cursor.isDelete() == write instanceof Write.Delete
                   && cursor.isAdd() == write instanceof Write.Add
                   && actual.locksAsAdd(cursor.getIndex()) == (add != null)
- && cursor.locksAsAdd() == (add != null)
+                  && cursor.locksAsAdd() == (add != null)
                   && (add == null
                       || (cursor.getDelta() == add.delta() && cursor.getFloor() == add.floor())))
           .as("the cursor at %s", write)

@@ -39,10 +39,13 @@ public record FeedFilter(Key prefix, int partitionIndex, int partitionCount) {
       return entry;
     }
     int[] matches = new int[content.writes().size()];
+    int matchCount = 0;
     for (WriteCursor cursor = new WriteCursor().reset(content.writes()); cursor.next(); ) {
-      matches[cursor.getIndex()] = hasPrefix(cursor) ? 1 : 0;
+      if (hasPrefix(cursor)) {
+        matches[matchCount++] = cursor.getIndex();
+      }
     }
-    WriteList writes = content.writes().select(matches, 1);
+    WriteList writes = content.writes().select(matches, matchCount);
     if (writes.size() == matches.length) {
       return entry;
     }

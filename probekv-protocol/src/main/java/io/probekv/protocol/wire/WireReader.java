@@ -51,8 +51,8 @@ public final class WireReader {
 
   /**
    * Lets the values that this reader decodes refer to its buffer instead of copying from it. The
-   * buffer must never change, and each such value keeps all of it from being collected. Their
-   * lists may be unmodifiable.
+   * buffer must never change, and each such value keeps all of it from being collected. Their lists
+   * may be unmodifiable.
    */
   public WireReader shareBuffer() {
     isBufferShared = true;

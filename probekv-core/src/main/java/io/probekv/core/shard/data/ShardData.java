@@ -271,12 +271,15 @@ public final class ShardData {
             ? StripedCounter.decodeValue(cursor.copyValue()).stripeCount()
             : 0;
     stripeIndex.recordValue(cursor, stripeCount, commitTimestamp);
-    NewValue value = cache.getNewValue().set(
-        cursor.getKeyBuffer(),
-        cursor.getValueOffset(),
-        cursor.getValueLength(),
-        expiry,
-        cursor.getValueKind());
+    NewValue value =
+        cache
+            .getNewValue()
+            .set(
+                cursor.getKeyBuffer(),
+                cursor.getValueOffset(),
+                cursor.getValueLength(),
+                expiry,
+                cursor.getValueKind());
     replaceValue(cursor, value, commitTimestamp, keepsHistory);
   }
 
@@ -531,7 +534,8 @@ public final class ShardData {
       KeyView key, TableEntry entry, byte[] sum, long delta, long commitTimestamp) {
     recordWrite(key, entry, commitTimestamp);
     int undoReference = undoLog.appendImage(entry, true, delta, commitTimestamp);
-    cache.putValue(key, true, cache.getNewValue().setStored(sum), commitTimestamp, undoReference, dirty);
+    cache.putValue(
+        key, true, cache.getNewValue().setStored(sum), commitTimestamp, undoReference, dirty);
   }
 
   /** Precedes a write of {@code key}, whose {@code entry} is null if it is not cached. */

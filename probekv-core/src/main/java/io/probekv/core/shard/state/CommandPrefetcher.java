@@ -1,10 +1,10 @@
 package io.probekv.core.shard.state;
 
-import io.probekv.protocol.WriteList;
 import io.probekv.core.shard.data.KeyPrefetcher;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.WriteCursor;
+import io.probekv.protocol.WriteList;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,6 +1,5 @@
 package io.probekv.core.shard.state;
 
-import io.probekv.protocol.wire.WireReader;
 import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.core.legacy.ShardFormat1;
 import io.probekv.core.legacy.ShardFormat2;
@@ -17,6 +16,7 @@ import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
+import io.probekv.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
