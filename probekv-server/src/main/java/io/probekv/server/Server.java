@@ -210,6 +210,7 @@ public final class Server {
 
   private void startNodes(Assignment assignment, ServerStorage openedStorage) {
     openedStorage.getShardSizes().selectShards(assignment.map(), assignment.serverId());
+    openedStorage.setClusterVersion(assignment.clusterVersion());
     AddressMonitor addressMonitor = new AddressMonitor(bootstrapper, assignment);
     addressMonitor.start();
     ServerContext shared =
@@ -219,7 +220,10 @@ public final class Server {
             new ActiveVersion(
                 ReleaseInfo.getCurrent(),
                 assignment.clusterVersion(),
-                bootstrapper::saveClusterVersion,
+                clusterVersion -> {
+                  bootstrapper.saveClusterVersion(clusterVersion);
+                  openedStorage.setClusterVersion(clusterVersion);
+                },
                 FatalErrors::haltWithReason),
             new ClockFile(directory.getPath()),
             assignment.isBootstrapping(),

@@ -84,6 +84,12 @@ final class EmptyRanges {
     }
   }
 
+  /** Starts a batch that calls {@link #recordPut} only if the result is true. */
+  boolean openBatch() {
+    isBatchOpen = true;
+    return hasCandidates;
+  }
+
   void closeBatch() {
     isBatchOpen = false;
   }

@@ -29,15 +29,13 @@ final class RangeReclaimer implements AutoCloseable {
 
   private static final long MAX_RETRY_SECONDS = 300;
 
-  /** No group has this id. */
-  private static final int MARKER_GROUP_ID = -1;
-
   private static final String MARKER_DIRECTORY = "reclaim";
   private static final Codec<KeyRange> CODEC = Codec.of(KeyRange.class);
 
   private final Consumer<StoreBatch> writeBatch;
   private final ArrayDeque<KeyRange> failedRanges = new ArrayDeque<>();
   private final RocksDatabase database;
+  private final Compactor compactor;
   private final StorageThread thread;
   private final CompactRangeOptions options =
       new CompactRangeOptions().setExclusiveManualCompaction(false);
@@ -46,14 +44,18 @@ final class RangeReclaimer implements AutoCloseable {
   private volatile boolean isClosed;
 
   RangeReclaimer(
-      RocksDatabase database, Consumer<StoreBatch> writeBatch, Consumer<Throwable> onFailure) {
+      RocksDatabase database,
+      Compactor compactor,
+      Consumer<StoreBatch> writeBatch,
+      Consumer<Throwable> onFailure) {
     this.writeBatch = writeBatch;
     this.database = database;
+    this.compactor = compactor;
     thread = new StorageThread("store-reclaim", onFailure);
     thread.start(this::retryRanges);
     try (StoreView view = database.openView()) {
       view.scan(
-          StoreKeys.getMetadataRange(MARKER_GROUP_ID, MARKER_DIRECTORY),
+          StoreKeys.getMetadataRange(RocksDatabase.STORE_GROUP_ID, MARKER_DIRECTORY),
           (key, value) -> {
             reclaimRange(CODEC.decode(value));
             return true;
@@ -62,11 +64,13 @@ final class RangeReclaimer implements AutoCloseable {
   }
 
   /**
-   * Excludes parts of a metadata directory, such as the feed's oldest entries, which writes follow.
+   * Excludes the routine deletions, which writes follow: those of expired keys, and parts of a
+   * metadata directory, such as the feed's oldest entries.
    */
   static boolean shouldReclaim(KeyRange range) {
-    return range.start()[0] != StoreKeys.METADATA_PREFIX
-        || range.start().length == range.end().length;
+    return range.start()[0] == StoreKeys.METADATA_PREFIX
+        ? range.start().length == range.end().length
+        : range.start()[0] == StoreKeys.DATA_PREFIX;
   }
 
   /** Must be in the batch that deletes {@code range}. */
@@ -76,7 +80,8 @@ final class RangeReclaimer implements AutoCloseable {
 
   private static byte[] encodeMarkerKey(KeyRange range) {
     return StoreKeys.encodeMetadataKey(
-        MARKER_GROUP_ID, MARKER_DIRECTORY + "/" + HexFormat.of().formatHex(CODEC.encode(range)));
+        RocksDatabase.STORE_GROUP_ID,
+        MARKER_DIRECTORY + "/" + HexFormat.of().formatHex(CODEC.encode(range)));
   }
 
   /** Frees the space of {@code range}, whose deletion has been applied, in the background. */
@@ -91,12 +96,29 @@ final class RangeReclaimer implements AutoCloseable {
     if (isClosed) {
       return;
     }
-    if (database.compactDataRange(range, options)) {
-      writeBatch.accept(writer -> writer.delete(encodeMarkerKey(range)));
-    } else {
+    if (!tryCompact(
+        range, () -> writeBatch.accept(writer -> writer.delete(encodeMarkerKey(range))))) {
       failedRanges.add(range);
       retryAtNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(retrySeconds);
     }
+  }
+
+  /** Returns false if the disk has too little space. */
+  private boolean tryCompact(KeyRange range, Runnable onReclaimed) {
+    if (!database.isWorthCompacting(range)) {
+      onReclaimed.run();
+    } else if (range.start()[0] == StoreKeys.METADATA_PREFIX) {
+      if (!database.compactMetadataRange(range, options)) {
+        return false;
+      }
+      onReclaimed.run();
+    } else {
+      if (!database.flushBatches()) {
+        return false;
+      }
+      compactor.reclaimRange(range, onReclaimed);
+    }
+    return true;
   }
 
   private boolean retryRanges() {

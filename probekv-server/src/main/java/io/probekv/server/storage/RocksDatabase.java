@@ -2,11 +2,11 @@ package io.probekv.server.storage;
 
 import io.probekv.core.storage.DamagedStorageException;
 import io.probekv.core.storage.KeyRange;
-import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import io.probekv.core.stripe.StoredCounters;
 import io.probekv.protocol.cluster.ShardSize;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
@@ -23,8 +24,10 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactionOptions;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.Holder;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.LevelMetaData;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Range;
@@ -35,6 +38,7 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.SstFileMetaData;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 
@@ -42,9 +46,17 @@ import org.rocksdb.WriteBatch;
  * Blocking access to RocksDB, with groups' metadata and users' data in separate column families.
  */
 final class RocksDatabase implements AutoCloseable {
+  /** The store's own metadata has this group id, which no group has. */
+  static final int STORE_GROUP_ID = -1;
+
+  private static final int KEYS_PER_CLOCK_READ = 64;
   private static final long MIN_RECLAIMED_BYTES = 256 << 10;
   private static final long MAX_STALL_DELAY_MS = 1000;
 
+  /** A result that is valid while RocksDB's files are at {@code version}. */
+  private record Listing<T>(long version, T result) {}
+
+  private final Path directory;
   private final RocksOptions options;
   private final Consumer<Throwable> onReadFailure;
   private final RocksDB database;
@@ -54,8 +66,14 @@ final class RocksDatabase implements AutoCloseable {
   private final EmptyRanges emptyRanges = new EmptyRanges();
   private final RangeScanner scanner;
   private final ReadOptions latestReadOptions = new ReadOptions();
+  private volatile Listing<List<SortedRun>> sortedRuns = new Listing<>(-1, List.of());
+  private volatile Listing<Long> durableSequence = new Listing<>(-1, 0L);
+
+  /** While a file waits for its ingestion, {@link EmptyRanges} must count its batch as open. */
+  private volatile boolean isFileStaged;
 
   RocksDatabase(Path directory, RocksOptions options, Consumer<Throwable> onReadFailure) {
+    this.directory = directory;
     this.options = options;
     this.limiter = new BackgroundWriteLimiter(options.rateLimiter);
     this.onReadFailure = onReadFailure;
@@ -99,31 +117,51 @@ final class RocksDatabase implements AutoCloseable {
     return DurableFiles.listNames(directory).contains("CURRENT");
   }
 
-  WriteBatchEncoder createEncoder(WriteBatchEncoder.KeyListener onPut) {
+  Path getDirectory() {
+    return directory;
+  }
+
+  BackgroundWriteLimiter getLimiter() {
+    return limiter;
+  }
+
+  /** {@code onSeparateWrite} runs whenever separate puts have been applied before their batch. */
+  WriteBatchEncoder createEncoder(Runnable onSeparateWrite) {
     return new WriteBatchEncoder(
         metadataFamily,
         dataFamily,
-        (key, offset, length) -> {
-          emptyRanges.recordPut(key, offset, length);
-          onPut.recordKey(key, offset, length);
-        },
-        this::applyBatch);
+        emptyRanges::recordPut,
+        batch -> {
+          boolean isWritten = applyBatch(batch);
+          onSeparateWrite.run();
+          return isWritten;
+        });
   }
 
   /**
-   * Visits up to {@code maxKeyCount} users' keys from {@code firstKey} on. Returns the next key, or
-   * null if there is none.
+   * Visits the users' keys in {@code range} until about {@code deadlineNanos}. Returns the next
+   * key, or null if there is none.
    */
-  byte @Nullable [] visitDataKeys(byte[] firstKey, int maxKeyCount, Consumer<byte[]> visitor) {
-    try (ReadOptions scanOptions = new ReadOptions().setFillCache(false);
+  byte @Nullable [] visitDataKeys(
+      KeyRange range, long deadlineNanos, WriteBatchEncoder.KeyListener visitor) {
+    try (Slice end = new Slice(range.end());
+        ReadOptions scanOptions = new ReadOptions().setFillCache(false).setIterateUpperBound(end);
         RocksIterator iterator = database.newIterator(dataFamily, scanOptions)) {
-      iterator.seek(firstKey);
-      for (int i = 0; i < maxKeyCount && iterator.isValid(); i++) {
-        visitor.accept(iterator.key());
+      byte[] key = new byte[0];
+      iterator.seek(range.start());
+      for (int count = 1; iterator.isValid(); count++) {
+        if (count % KEYS_PER_CLOCK_READ == 0 && System.nanoTime() - deadlineNanos >= 0) {
+          return iterator.key();
+        }
+        int length = iterator.key(key);
+        if (length > key.length) {
+          key = iterator.key();
+        }
+        visitor.recordKey(key, 0, length);
         iterator.next();
       }
       iterator.status();
-      return iterator.isValid() ? iterator.key() : null;
+      return null;
     } catch (RocksDBException e) {
       throw convertError(e);
     }
@@ -131,15 +169,6 @@ final class RocksDatabase implements AutoCloseable {
 
   byte @Nullable [] get(byte[] key) {
     return readValue(latestReadOptions, key);
-  }
-
-  /** Consults only the write buffers, Bloom filters and block cache; null if they do not know. */
-  Store.@Nullable Lookup findInMemory(byte[] key) {
-    Holder<byte[]> value = new Holder<>();
-    if (!database.keyMayExist(getFamily(key), latestReadOptions, key, value)) {
-      return Store.Lookup.ABSENT;
-    }
-    return value.getValue() == null ? null : new Store.Lookup(value.getValue());
   }
 
   StoreView openView() {
@@ -151,7 +180,7 @@ final class RocksDatabase implements AutoCloseable {
    */
   boolean writeBatch(WriteBatch batch) {
     boolean isWritten = applyBatch(batch);
-    if (isWritten) {
+    if (isWritten && !isFileStaged) {
       emptyRanges.closeBatch();
     }
     return isWritten;
@@ -162,8 +191,6 @@ final class RocksDatabase implements AutoCloseable {
       while (!tryWriteBatch(batch)) {
         LockSupport.parkNanos(computeStallDelayNanos(batch.getDataSize()));
       }
-      limiter.recordWrite(
-          batch.getDataSize(), () -> readProperty("rocksdb.estimate-pending-compaction-bytes"));
       return true;
     } catch (RocksDBException e) {
       rethrowUnlessFull(e);
@@ -210,23 +237,128 @@ final class RocksDatabase implements AutoCloseable {
   }
 
   /**
-   * Compacts {@code range}, unless its files are small or {@code compaction} is cancelled. Returns
-   * false if the disk has too little space.
+   * Writes and syncs a table file of users' keys for {@link #ingestFile}. Returns false if the disk
+   * is full.
    */
-  boolean compactDataRange(KeyRange range, CompactRangeOptions compaction) {
-    try {
-      if (estimateFileBytes(range) >= MIN_RECLAIMED_BYTES) {
-        database.compactRange(getFamily(range.start()), range.start(), range.end(), compaction);
-      }
+  boolean writeFile(Path file, Consumer<TableWriter> content) {
+    isFileStaged = true;
+    try (TableWriter writer =
+        new TableWriter(options, emptyRanges.openBatch() ? emptyRanges::recordPut : null)) {
+      writer.writeFile(file, content);
       return true;
     } catch (RocksDBException e) {
-      // The Java API has no code for CompactionTooLarge, which follows an earlier lack of space.
-      boolean isTooLarge =
-          e.getStatus() != null && e.getStatus().getCode() == Status.Code.Undefined;
-      if (!compaction.canceled() && !isTooLarge) {
-        rethrowUnlessFull(e);
+      rethrowUnlessFull(e);
+      return false;
+    }
+  }
+
+  /**
+   * Moves {@code file} into the store durably, and raises the sequence. Returns false if the disk
+   * is full.
+   */
+  boolean ingestFile(Path file) {
+    // Without any snapshot, a file that overlaps no key would not raise the sequence.
+    Snapshot snapshot = database.getSnapshot();
+    try (IngestExternalFileOptions ingestion =
+        new IngestExternalFileOptions().setMoveFiles(true).setWriteGlobalSeqno(false)) {
+      database.ingestExternalFile(dataFamily, List.of(file.toString()), ingestion);
+      isFileStaged = false;
+      emptyRanges.closeBatch();
+      return true;
+    } catch (RocksDBException e) {
+      rethrowUnlessFull(e);
+      return false;
+    } finally {
+      database.releaseSnapshot(snapshot);
+    }
+  }
+
+  boolean isWorthCompacting(KeyRange range) {
+    return estimateFileBytes(range) >= MIN_RECLAIMED_BYTES;
+  }
+
+  /** Returns false if the disk has too little space, or if {@code compaction} is cancelled. */
+  boolean compactMetadataRange(KeyRange range, CompactRangeOptions compaction) {
+    try {
+      database.compactRange(metadataFamily, range.start(), range.end(), compaction);
+      return true;
+    } catch (RocksDBException e) {
+      if (!compaction.canceled()) {
+        rethrowUnlessDeferred(e);
       }
       return false;
+    }
+  }
+
+  /**
+   * Merges table files of users' keys on this thread, and returns the size of the result. That is
+   * empty if the disk has too little space, the files are in use, or the store is closing.
+   */
+  OptionalLong compactFiles(List<String> fileNames, int outputLevel, long outputFileBytes) {
+    try (CompactionOptions compaction =
+        new CompactionOptions().setOutputFileSizeLimit(outputFileBytes)) {
+      return OptionalLong.of(
+          database.compactFiles(compaction, dataFamily, fileNames, outputLevel, 0, null).stream()
+              .mapToLong(path -> new File(path).length())
+              .sum());
+    } catch (RocksDBException e) {
+      if (!hasCode(e, Status.Code.Aborted) && !hasCode(e, Status.Code.ShutdownInProgress)) {
+        rethrowUnlessDeferred(e);
+      }
+      return OptionalLong.empty();
+    }
+  }
+
+  /** Flushes the memtables, and then ends all flushes and compactions for good. */
+  void cancelBackgroundWork() {
+    database.cancelAllBackgroundWork(true);
+  }
+
+  /** Returns the runs of users' keys, from the newest to the oldest. */
+  List<SortedRun> listSortedRuns() {
+    long version = readFileVersion();
+    Listing<List<SortedRun>> listing = sortedRuns;
+    if (listing.version() != version) {
+      List<SortedRun> runs = new ArrayList<>();
+      for (LevelMetaData level : database.getColumnFamilyMetaData(dataFamily).levels()) {
+        List<SortedRun.TableFile> files =
+            level.files().stream().map(RocksDatabase::convertFile).toList();
+        if (level.level() == 0) {
+          files.forEach(file -> runs.add(new SortedRun(0, List.of(file))));
+        } else if (!files.isEmpty()) {
+          runs.add(new SortedRun(level.level(), files));
+        }
+      }
+      listing = new Listing<>(version, List.copyOf(runs));
+      sortedRuns = listing;
+    }
+    return listing.result();
+  }
+
+  private static SortedRun.TableFile convertFile(SstFileMetaData file) {
+    return new SortedRun.TableFile(
+        file.fileName(),
+        file.size(),
+        file.smallestKey(),
+        file.largestKey(),
+        file.numEntries(),
+        file.numDeletions(),
+        file.largestSeqno());
+  }
+
+  /** Returns a number that changes whenever the set of table files does. */
+  private long readFileVersion() {
+    return readProperty("rocksdb.current-super-version-number");
+  }
+
+  /** Returns the sequence up to which a compaction keeps only the newest version of a key. */
+  long readOldestSnapshotSequence() {
+    try {
+      return database.getLongProperty("rocksdb.num-snapshots") == 0
+          ? getLatestSequence()
+          : database.getLongProperty("rocksdb.oldest-snapshot-sequence");
+    } catch (RocksDBException e) {
+      throw convertError(e);
     }
   }
 
@@ -293,10 +425,16 @@ final class RocksDatabase implements AutoCloseable {
    * result.
    */
   long findDurableSequence() {
-    return database.getLiveFilesMetaData().stream()
-        .mapToLong(LiveFileMetaData::largestSeqno)
-        .max()
-        .orElse(0);
+    long version = readFileVersion();
+    Listing<Long> listing = durableSequence;
+    if (listing.version() != version) {
+      listing =
+          new Listing<>(
+              version,
+              listTableFiles().stream().mapToLong(LiveFileMetaData::largestSeqno).max().orElse(0));
+      durableSequence = listing;
+    }
+    return listing.result();
   }
 
   /** Returns the sum of a RocksDB property over the column families. */
@@ -333,7 +471,18 @@ final class RocksDatabase implements AutoCloseable {
   }
 
   private static boolean isIncomplete(RocksDBException error) {
-    return error.getStatus() != null && error.getStatus().getCode() == Status.Code.Incomplete;
+    return hasCode(error, Status.Code.Incomplete);
+  }
+
+  private static boolean hasCode(RocksDBException error, Status.Code code) {
+    return error.getStatus() != null && error.getStatus().getCode() == code;
+  }
+
+  /** The Java API has no code for CompactionTooLarge, which follows an earlier lack of space. */
+  private static void rethrowUnlessDeferred(RocksDBException error) {
+    if (!hasCode(error, Status.Code.Undefined)) {
+      rethrowUnlessFull(error);
+    }
   }
 
   private static void rethrowUnlessFull(RocksDBException error) {
@@ -345,8 +494,7 @@ final class RocksDatabase implements AutoCloseable {
   static RuntimeException convertError(RocksDBException error) {
     String message = "RocksDB: " + error.getMessage();
     // RocksDB reports a missing manifest as an I/O error, with no subcode in Java.
-    if ((error.getStatus() != null && error.getStatus().getCode() == Status.Code.Corruption)
-        || message.contains("No such file or directory")) {
+    if (hasCode(error, Status.Code.Corruption) || message.contains("No such file or directory")) {
       return new DamagedStorageException(message, error);
     }
     return new UncheckedIOException(new IOException(message, error));

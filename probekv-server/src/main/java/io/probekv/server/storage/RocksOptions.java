@@ -10,20 +10,23 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.LRUCache;
-import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
-import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteOptions;
 
 /** RocksDB's tuning. journal/decisions/rocksdb-tuning.md has the measurements behind it. */
 final class RocksOptions implements AutoCloseable {
+  /** Each sorted run of users' keys can have a level of its own. */
+  static final int LEVEL_COUNT = 48;
+
+  /** Release 1.1.0 opens no store with a file in a deeper level. */
+  static final int MAX_COMPATIBLE_LEVEL = 6;
+
   private static final long MAX_WRITE_BUFFER_BYTES = 128 << 20;
-  private static final long TOMBSTONE_WINDOW_KEYS = 50_000;
   private final List<AbstractNativeReference> resources = new ArrayList<>();
   final DBOptions database = addResource(new DBOptions());
   final ColumnFamilyOptions metadata = addResource(new ColumnFamilyOptions());
-  final ColumnFamilyOptions data = createDataOptions();
+  final ColumnFamilyOptions data = addResource(new ColumnFamilyOptions());
   final WriteOptions write = addResource(new WriteOptions());
   final RateLimiter rateLimiter = addResource(BackgroundWriteLimiter.createRateLimiter());
   final BlockBasedTableConfig table = new BlockBasedTableConfig();
@@ -61,22 +64,11 @@ final class RocksOptions implements AutoCloseable {
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setMemtableWholeKeyFiltering(true)
         .setMemtablePrefixBloomSizeRatio(0.02)
-        .setMaxBytesForLevelBase(4 * writeBufferBytes)
+        .setNumLevels(LEVEL_COUNT)
+        .setLevelCompactionDynamicLevelBytes(false)
+        // Compactor schedules them, and limits the number of runs.
+        .setDisableAutoCompactions(true)
         .setTableFormatConfig(table);
-  }
-
-  /**
-   * A file with a run of tombstones is compacted at once, which frees space and speeds up scans.
-   */
-  private ColumnFamilyOptions createDataOptions() {
-    // The Java API sets collectors only on the combined options.
-    Options options = addResource(new Options());
-    options.setTablePropertiesCollectorFactory(
-        List.of(
-            addResource(
-                TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
-                    TOMBSTONE_WINDOW_KEYS, TOMBSTONE_WINDOW_KEYS * 9 / 10, 0))));
-    return addResource(new ColumnFamilyOptions(options));
   }
 
   private <T extends AbstractNativeReference> T addResource(T resource) {

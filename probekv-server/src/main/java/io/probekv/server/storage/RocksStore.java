@@ -3,16 +3,17 @@ package io.probekv.server.storage;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
+import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.WriteBatch;
 
 /**
  * The server's {@link Store}: a pool of threads reads for the loops, and one thread applies their
@@ -22,8 +23,10 @@ final class RocksStore implements AutoCloseable {
   /** Bounds the log that a lightly loaded server replays after a crash. */
   private static final Duration MAX_FLUSH_DELAY = Duration.ofMinutes(1);
 
-  /** RocksDB's Java API cannot force a resume, so a store that stays stopped needs a restart. */
-  private static final Duration RESUME_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration GARBAGE_REPORT_INTERVAL = Duration.ofSeconds(1);
+
+  // The JVM limits direct memory to the size of the heap, and the network needs most of it.
+  private static final int HEAP_BYTES_PER_FILTER_BYTE = 4;
 
   /**
    * Each returns false if the disk is full and it must run again. Only the writer thread uses the
@@ -31,44 +34,70 @@ final class RocksStore implements AutoCloseable {
    */
   private final ArrayDeque<BooleanSupplier> operations = new ArrayDeque<>();
 
-  private final RocksDatabase database;
-  private final FilteredReader reader;
-  private final KeyFilter.Adder filterAdder;
-  private final WriteBatchEncoder encoder;
+  private final KeyFilter filter =
+      new KeyFilter(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_FILTER_BYTE);
+  private final WriteBuffer buffer;
+  private final BatchWriter writer;
+  private final KeyFilterBuilder filterBuilder;
   private final StoreFlusher flusher;
+  private final Compactor compactor;
   private final RangeReclaimer reclaimer;
   private final StoreMetrics metrics;
   private final StorageThread thread;
   private final DiskSpace diskSpace;
+  private final ResumeWatchdog watchdog;
   private final ReadThreads readThreads;
-  private long resumeExpectedSinceNanos = System.nanoTime();
+  private long nextGarbageReportNanos = System.nanoTime();
+  private boolean isCancelled;
 
+  /** {@code installer} has completed the last run. {@code bufferBytes} is allocated on demand. */
   RocksStore(
       RocksDatabase database,
+      RunInstaller installer,
+      int bufferBytes,
       DiskSpace diskSpace,
       LongPredicate saveDurableSequence,
       MeterRegistry meters,
       Consumer<Throwable> onFailure) {
-    this.database = database;
     this.diskSpace = diskSpace;
-    reader = new FilteredReader(database, onFailure);
-    filterAdder = reader.createAdder();
-    encoder = database.createEncoder(filterAdder::addKey);
-    flusher = new StoreFlusher(database, saveDurableSequence, onFailure);
-    readThreads = new ReadThreads(onFailure);
-    metrics = new StoreMetrics(database, meters);
+    watchdog = new ResumeWatchdog(diskSpace);
     thread = new StorageThread("store-write", onFailure);
+    buffer = new WriteBuffer(database::openView);
+    compactor = new Compactor(database, diskSpace, onFailure);
     reclaimer =
         new RangeReclaimer(
-            database, batch -> openHandle(Runnable::run).write(batch, () -> {}), onFailure);
+            database,
+            compactor,
+            batch -> openHandle(Runnable::run).write(batch, () -> {}),
+            onFailure);
+    writer = new BatchWriter(database, buffer, bufferBytes, filter, reclaimer::reclaimRange);
+    flusher =
+        new StoreFlusher(
+            database,
+            buffer,
+            new BufferDrainer(buffer, database, installer, reclaimer::reclaimRange),
+            diskSpace,
+            saveDurableSequence,
+            onFailure);
+    buffer.setDrainListener(flusher::wakeThread);
+    filterBuilder =
+        new KeyFilterBuilder(filter, database, buffer, thread, compactor::addGarbage, onFailure);
+    readThreads = new ReadThreads(onFailure);
+    metrics = new StoreMetrics(database, buffer, compactor, filter, meters);
     thread.start(this::runCycle);
+  }
+
+  /** Switches to the disk format of cluster version 3, which release 1.1.0 cannot open. */
+  void enableSortedRuns() {
+    compactor.enableAllLevels();
+    thread.execute(writer::enableBuffer);
   }
 
   Store openHandle(Executor loopExecutor) {
     return new Store() {
       @Override
       public byte @Nullable [] get(byte[] key) {
-        return reader.readValue(key);
+        return mayContain(key) ? buffer.get(key) : null;
       }
 
       @Override
@@ -78,12 +107,12 @@ final class RocksStore implements AutoCloseable {
 
       @Override
       public boolean mayContain(byte[] key) {
-        return reader.mayContain(key);
+        return key[0] == StoreKeys.METADATA_PREFIX || filter.mayContain(key, 0, key.length);
       }
 
       @Override
       public @Nullable Lookup findInMemory(byte[] key) {
-        return database.findInMemory(key);
+        return mayContain(key) ? null : Lookup.ABSENT;
       }
 
       @Override
@@ -99,18 +128,12 @@ final class RocksStore implements AutoCloseable {
       public void write(StoreBatch batch, Runnable onWritten) {
         addOperation(
             () -> {
-              WriteBatch encoded = encoder.encodeBatch(batch);
-              filterAdder.flushKeys();
-              if (encoder.isDiskFull()) {
-                encoded.close();
-                return false;
-              }
-              boolean written = database.writeBatch(encoded);
-              if (written) {
-                encoder.getDeletedDataRanges().forEach(reclaimer::reclaimRange);
+              boolean isWritten = writer.writeBatch(batch);
+              if (isWritten) {
                 loopExecutor.execute(onWritten);
+                flusher.wakeThread();
               }
-              return written;
+              return isWritten;
             });
       }
 
@@ -126,7 +149,7 @@ final class RocksStore implements AutoCloseable {
 
       @Override
       public StoreView openView() {
-        return database.openView();
+        return buffer.openView();
       }
     };
   }
@@ -134,10 +157,13 @@ final class RocksStore implements AutoCloseable {
   @Override
   public void close() {
     readThreads.close();
+    filterBuilder.close();
+    buffer.stopWaiting();
     thread.close();
-    reclaimer.close();
-    reader.close();
     flusher.close();
+    reclaimer.close();
+    compactor.close();
+    buffer.close();
   }
 
   private void addWaiter(Duration maxDelay, Runnable onDurable) {
@@ -153,18 +179,32 @@ final class RocksStore implements AutoCloseable {
   }
 
   private boolean runCycle() {
-    while (!operations.isEmpty() && operations.getFirst().getAsBoolean()) {
-      operations.remove();
+    boolean isRefused = false;
+    try {
+      while (!operations.isEmpty() && !isRefused && !isCancelled && !compactor.isOverloaded()) {
+        isRefused = !operations.getFirst().getAsBoolean();
+        if (!isRefused) {
+          operations.remove();
+        }
+      }
+    } catch (CancellationException e) {
+      // The store stays at an earlier batch, and the log has the rest.
+      isCancelled = true;
     }
-    if (operations.isEmpty() || diskSpace.isLow()) {
-      resumeExpectedSinceNanos = System.nanoTime();
-    } else if (System.nanoTime() - resumeExpectedSinceNanos > RESUME_TIMEOUT.toNanos()) {
-      throw new IllegalStateException(
-          "RocksDB still refuses writes "
-              + RESUME_TIMEOUT.toSeconds()
-              + " s after the disk regained space");
-    }
+    watchdog.checkWrites(isRefused);
+    reportGarbage();
     metrics.refreshGauges();
     return false;
+  }
+
+  /** A merge can drop a value only once the batch that replaced it is in the table files. */
+  private void reportGarbage() {
+    if (System.nanoTime() - nextGarbageReportNanos >= 0) {
+      nextGarbageReportNanos = System.nanoTime() + GARBAGE_REPORT_INTERVAL.toNanos();
+      long garbageBytes = writer.takeGarbageBytes();
+      if (garbageBytes > 0) {
+        flusher.addWaiter(MAX_FLUSH_DELAY, () -> compactor.addGarbage(garbageBytes));
+      }
+    }
   }
 }

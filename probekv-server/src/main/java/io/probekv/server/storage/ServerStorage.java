@@ -9,6 +9,7 @@ import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import io.probekv.core.storage.log.SharedLog;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,6 +52,7 @@ public final class ServerStorage implements Closeable {
     state.prepareDirectories(identity);
     storeSequence = state.readStoreSequence();
     RocksDatabase database;
+    RunInstaller installer;
     try {
       resources.push(MappedSyncCounter.lockIdentity(settings.syncCounterDirectory(), identity));
       SegmentFiles files =
@@ -77,6 +79,7 @@ public final class ServerStorage implements Closeable {
       }
       state.recordStoreId();
       database = newDatabase != null ? newDatabase : openDatabase(settings);
+      installer = new RunInstaller(database);
       scrubber.start(database);
       resources.push(scrubber::close);
     } catch (IOException | RuntimeException e) {
@@ -90,6 +93,8 @@ public final class ServerStorage implements Closeable {
     store =
         new RocksStore(
             database,
+            installer,
+            settings.computeWriteBufferBytes(diskSpace.getTotalBytes()),
             diskSpace,
             sequence -> storeSequence.raiseValue(sequence, diskSpace),
             meters,
@@ -153,6 +158,13 @@ public final class ServerStorage implements Closeable {
 
   public Store openStore(Executor loopExecutor) {
     return store.openHandle(loopExecutor);
+  }
+
+  /** Lets the store use the disk format of {@code clusterVersion}, which can no longer fall. */
+  public void setClusterVersion(int clusterVersion) {
+    if (clusterVersion >= ClusterVersions.THIRD) {
+      store.enableSortedRuns();
+    }
   }
 
   public ShardSizeMonitor getShardSizes() {

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 /**
  * Resource limits of a server's storage.
  *
- * @param memoryBytes native memory for RocksDB's write buffers and cache; at least 16 MiB
+ * @param memoryBytes native memory for the store's write buffers and cache; at least 16 MiB
  * @param log the log's limits; a small disk lowers them to an eighth of its size
  * @param minSyncIntervalMicros the least time between the starts of two log syncs, which bounds
  *     their CPU cost
@@ -16,6 +16,7 @@ import java.nio.file.Path;
 public record StorageSettings(
     long memoryBytes, LogSettings log, long minSyncIntervalMicros, Path syncCounterDirectory) {
   private static final long MIN_MEMORY_BYTES = 16 << 20;
+  private static final long MAX_WRITE_BUFFER_BYTES = 320 << 20;
   public static final Path DEFAULT_SYNC_COUNTER_DIRECTORY = Path.of("/dev/shm");
 
   public StorageSettings {
@@ -40,6 +41,14 @@ public record StorageSettings(
   /** Returns the sync counter of a server whose settings come from {@link #forMemory}. */
   public static Path resolveSyncCounterFile(ServerIdentity identity) {
     return MappedSyncCounter.resolveFile(DEFAULT_SYNC_COUNTER_DIRECTORY, identity);
+  }
+
+  /** The buffer is direct memory, which the JVM limits to the size of the heap. */
+  int computeWriteBufferBytes(long diskBytes) {
+    return (int)
+        Math.min(
+            Math.min(MAX_WRITE_BUFFER_BYTES, memoryBytes * 5 / 16),
+            Math.min(Runtime.getRuntime().maxMemory() / 6, diskBytes / 32));
   }
 
   LogSettings fitLogToDisk(long diskBytes) {

@@ -61,7 +61,8 @@ final class StoreFiles {
     checkRecordTypes(directory);
     try (Options options = new Options();
         DBOptions databaseOptions = new DBOptions();
-        ColumnFamilyOptions familyOptions = new ColumnFamilyOptions()) {
+        ColumnFamilyOptions familyOptions =
+            new ColumnFamilyOptions().setNumLevels(RocksOptions.LEVEL_COUNT)) {
       List<ColumnFamilyDescriptor> families =
           RocksDB.listColumnFamilies(options, directory.toString()).stream()
               .map(name -> new ColumnFamilyDescriptor(name, familyOptions))

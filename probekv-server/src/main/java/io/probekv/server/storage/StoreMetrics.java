@@ -2,33 +2,55 @@ package io.probekv.server.storage;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.HashMap;
-import java.util.Map;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Gauges that hold copies of RocksDB properties, so that a scrape never touches a closed database.
- */
+/** Gauges that hold copies of their values, so that a scrape never touches a closed database. */
 final class StoreMetrics {
-  private final Map<String, AtomicLong> valuesByProperty = new HashMap<>();
-  private final RocksDatabase database;
+  private static final String BYTES = "bytes";
+  private static final Duration REFRESH_INTERVAL = Duration.ofMillis(200);
 
-  StoreMetrics(RocksDatabase database, MeterRegistry meters) {
-    this.database = database;
-    addGauge(meters, "probekv.store.size", "rocksdb.total-sst-files-size");
-    addGauge(meters, "probekv.store.memtable", "rocksdb.size-all-mem-tables");
-    addGauge(meters, "probekv.store.table.readers", "rocksdb.estimate-table-readers-mem");
+  private final List<Runnable> refreshTasks = new ArrayList<>();
+  private final MeterRegistry meters;
+  private long nextRefreshNanos = System.nanoTime();
+
+  StoreMetrics(
+      RocksDatabase database,
+      WriteBuffer buffer,
+      Compactor compactor,
+      KeyFilter filter,
+      MeterRegistry meters) {
+    this.meters = meters;
     addGauge(
-        meters, "probekv.store.compaction.pending", "rocksdb.estimate-pending-compaction-bytes");
+        "probekv.store.size", BYTES, () -> database.readProperty("rocksdb.total-sst-files-size"));
+    addGauge(
+        "probekv.store.memtable",
+        BYTES,
+        () -> database.readProperty("rocksdb.size-all-mem-tables") + buffer.getUsedBytes());
+    addGauge(
+        "probekv.store.table.readers",
+        BYTES,
+        () -> database.readProperty("rocksdb.estimate-table-readers-mem"));
+    addGauge("probekv.store.key.filter", BYTES, filter::getAllocatedBytes);
+    addGauge("probekv.store.compaction.pending", BYTES, compactor::getPendingBytes);
+    addGauge("probekv.store.sorted.runs", null, compactor::getRunCount);
   }
 
   void refreshGauges() {
-    valuesByProperty.forEach((property, value) -> value.set(database.readProperty(property)));
+    long nowNanos = System.nanoTime();
+    if (nowNanos - nextRefreshNanos >= 0) {
+      nextRefreshNanos = nowNanos + REFRESH_INTERVAL.toNanos();
+      refreshTasks.forEach(Runnable::run);
+    }
   }
 
-  private void addGauge(MeterRegistry meters, String name, String property) {
+  private void addGauge(String name, @Nullable String unit, LongSupplier source) {
     AtomicLong value = new AtomicLong();
-    valuesByProperty.put(property, value);
-    Gauge.builder(name, value::get).baseUnit("bytes").register(meters);
+    refreshTasks.add(() -> value.set(source.getAsLong()));
+    Gauge.builder(name, value::get).baseUnit(unit).register(meters);
   }
 }

@@ -7,6 +7,7 @@ import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import io.probekv.protocol.peer.LogEntry;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.io.File;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.Options;
 import org.rocksdb.PerfContext;
@@ -38,9 +40,11 @@ final class DeletedKeysTest {
   @TempDir Path counterDirectory;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void pollOfAQueueStepsOverABoundedNumberOfTombstones(boolean isReverse) throws Exception {
-    try (StorageFixture fixture = new StorageFixture(directory, counterDirectory);
+  @CsvSource({"false, 2", "true, 2", "false, 3", "true, 3"})
+  void pollOfAQueueStepsOverABoundedNumberOfTombstones(boolean isReverse, int clusterVersion)
+      throws Exception {
+    try (StorageFixture fixture =
+            new StorageFixture(directory, counterDirectory, clusterVersion, 16 << 20);
         Options options = new Options().setCreateIfMissing(true);
         RocksDB counterAccess =
             RocksDB.open(options, counterDirectory.resolve("unused").toString())) {
@@ -59,6 +63,10 @@ final class DeletedKeysTest {
         assertThat(indexes).hasSize(pollIndex < 200 ? 100 : 0);
         assertThat(threadCounters.getInternalDeleteSkippedCount()).isLessThan(2500);
         writeBatch(fixture, writer -> indexes.forEach(index -> writer.delete(encodeKey(index))));
+        // The write buffer would otherwise pass on its tombstones after any number of polls.
+        if (clusterVersion == ClusterVersions.THIRD && pollIndex % 5 == 0) {
+          fixture.awaitCallback(fixture.store::flush);
+        }
       }
     }
   }

@@ -2,44 +2,102 @@ package io.probekv.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.Key;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyFilterTest {
   private static final int KEY_COUNT = 20_000;
 
+  @ParameterizedTest
+  @ValueSource(ints = {1001, KEY_COUNT, 100 * KEY_COUNT})
+  void containsEveryAddedKeyAndFewOthersAsItGrows(int keyCount) {
+    KeyFilter filter = createFilter(16 << 20, keyCount);
+
+    assertThat(countPassingKeys(filter, 0, keyCount)).isEqualTo(keyCount);
+    assertThat(countPassingKeys(filter, -KEY_COUNT, 0)).isLessThan(KEY_COUNT / 100);
+  }
+
   @Test
-  void containsEveryAddedKeyAndFewOthers() {
-    KeyFilter filter = new KeyFilter(2 * KEY_COUNT);
-    IntStream.range(0, KEY_COUNT)
-        .mapToObj(KeyFilterTest::createKey)
-        .forEach(key -> filter.addKey(key, 0, key.length));
-    assertThat(IntStream.range(0, KEY_COUNT))
-        .allMatch(index -> filter.mayContain(createKey(index)));
+  void staysWithinItsMemoryAndLosesNoKey() {
+    KeyFilter filter = createFilter(1 << 20, 50 * KEY_COUNT);
+
+    assertThat(countPassingKeys(filter, 0, 50 * KEY_COUNT)).isEqualTo(50 * KEY_COUNT);
+    assertThat(filter.getAllocatedBytes()).isLessThanOrEqualTo(1 << 20);
+  }
+
+  @Test
+  void keyIsAbsentFromOtherPartitions() {
+    KeyFilter filter = createFilter(16 << 20, KEY_COUNT);
+
     assertThat(
-            IntStream.range(-KEY_COUNT, 0)
-                .filter(index -> filter.mayContain(createKey(index)))
+            IntStream.range(0, KEY_COUNT)
+                .mapToObj(KeyFilterTest::createKey)
+                .peek(key -> key[0]++)
+                .filter(key -> filter.mayContain(key, 0, key.length))
                 .count())
         .isLessThan(KEY_COUNT / 100);
   }
 
   @Test
-  void adderAddsFullAndPartialGroups() {
-    KeyFilter filter = new KeyFilter(2 * KEY_COUNT);
+  @Timeout(120)
+  void storeForgetsDeletedKeysAndKeepsTheOthers(@TempDir Path directory) throws Exception {
+    int keyCount = 1_000_000;
+    try (StorageFixture fixture = new StorageFixture(directory.resolve("data"), directory)) {
+      // One slot's keys outgrow the first filter of its section.
+      for (int first = 0; first < keyCount; first += KEY_COUNT) {
+        int[] indexes = IntStream.range(first, first + KEY_COUNT).toArray();
+        fixture.writeBatch(
+            writer ->
+                IntStream.of(indexes).forEach(i -> writer.put(createSlotKey(i), new byte[1])));
+      }
+      fixture.writeBatch(
+          writer -> writer.deleteRange(new KeyRange(createSlotKey(100), createSlotKey(keyCount))));
+
+      while (IntStream.range(100, 1100)
+              .filter(i -> fixture.store.mayContain(createSlotKey(i)))
+              .count()
+          > 10) {
+        assertThat(IntStream.range(0, 100))
+            .allMatch(i -> fixture.store.mayContain(createSlotKey(i)));
+        Thread.sleep(1);
+      }
+      assertThat(IntStream.range(0, 100)).allMatch(i -> fixture.store.mayContain(createSlotKey(i)));
+    }
+  }
+
+  private static byte[] createSlotKey(int index) {
+    return StoreKeys.encodeDataKey(7, ByteBuffer.allocate(Integer.BYTES).putInt(index).array());
+  }
+
+  private static KeyFilter createFilter(long maxBytes, int keyCount) {
+    KeyFilter filter = new KeyFilter(maxBytes);
     KeyFilter.Adder adder = filter.new Adder();
-    int keyCount = 1001;
     IntStream.range(0, keyCount)
         .mapToObj(KeyFilterTest::createKey)
-        .forEach(key -> adder.addKey(key, 0, key.length));
+        .forEach(key -> adder.addKey(key, 0, key.length, 0));
     adder.flushKeys();
-    assertThat(IntStream.range(0, keyCount)).allMatch(index -> filter.mayContain(createKey(index)));
+    IntStream.range(0, KeyFilter.SECTION_COUNT).forEach(filter::markComplete);
+    return filter;
+  }
+
+  private static long countPassingKeys(KeyFilter filter, int firstIndex, int endIndex) {
+    return IntStream.range(firstIndex, endIndex)
+        .mapToObj(KeyFilterTest::createKey)
+        .filter(key -> filter.mayContain(key, 0, key.length))
+        .count();
   }
 
   @Test
+  @Timeout(120)
   void restartedStoreFindsEveryKeyDuringAndAfterTheScan(@TempDir Path directory) throws Exception {
     try (StorageFixture fixture = new StorageFixture(directory.resolve("data"), directory)) {
       fixture.awaitCallback(
@@ -56,6 +114,14 @@ class KeyFilterTest {
         assertThat(IntStream.range(0, KEY_COUNT))
             .allMatch(index -> fixture.store.get(createKey(index)) != null);
       }
+      while (IntStream.range(-KEY_COUNT, 0)
+              .filter(i -> fixture.store.mayContain(createKey(i)))
+              .count()
+          > KEY_COUNT / 100) {
+        Thread.sleep(10);
+      }
+      assertThat(IntStream.range(0, KEY_COUNT))
+          .allMatch(i -> fixture.store.mayContain(createKey(i)));
     }
   }
 

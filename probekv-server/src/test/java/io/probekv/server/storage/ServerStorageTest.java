@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.probekv.core.storage.DamagedStorageException;
 import io.probekv.core.storage.KeyRange;
-import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import io.probekv.protocol.Key;
@@ -18,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -145,22 +145,10 @@ class ServerStorageTest {
             () -> {});
         fixture.awaitCallback(fixture.store::flush);
       }
-      for (int i = 0; i < 600 && !findFiles("store/.*\\.sst").isEmpty(); i++) {
+      for (int i = 0; i < 600 && !findTablesOfManyKeys().isEmpty(); i++) {
         Thread.sleep(50);
       }
-      assertThat(findFiles("store/.*\\.sst")).isEmpty();
-    }
-  }
-
-  @Test
-  void lookupInMemoryKnowsAStoredValueOnlyOnceItsBlockIsCached() throws Exception {
-    writeSampleData();
-    try (StorageFixture fixture = openFixture()) {
-      assertThat(fixture.store.findInMemory(DATA_KEY)).isNull();
-      byte[] value = fixture.store.get(DATA_KEY);
-      assertThat(fixture.store.findInMemory(DATA_KEY).value()).isEqualTo(value);
-      assertThat(fixture.store.findInMemory(StoreKeys.encodeDataKey(5, new byte[] {1})))
-          .isEqualTo(Store.Lookup.ABSENT);
+      assertThat(findTablesOfManyKeys()).isEmpty();
     }
   }
 
@@ -333,14 +321,14 @@ class ServerStorageTest {
           writer -> writer.put(isMetadata ? METADATA_KEY : DATA_KEY, new byte[1 << 20]), () -> {});
       fixture.awaitCallback(fixture.store::flush);
     }
-    Path table = Collections.max(findFiles("store/.*\\.sst"));
+    Path table =
+        Collections.max(
+            findFiles("store/.*\\.sst"), Comparator.comparingLong(file -> file.toFile().length()));
     try (RocksOptions options = new RocksOptions(16 << 20);
         RocksDatabase database =
             new RocksDatabase(root.resolve("data/state/store"), options, error -> {})) {
       database.writeBatch(
-          database
-              .createEncoder((key, offset, length) -> {})
-              .encodeBatch(writer -> writer.deleteRange(range)));
+          database.createEncoder(() -> {}).encodeBatch(writer -> writer.deleteRange(range)));
       database.flushBatches();
     }
     try (StorageFixture fixture = openFixture()) {
@@ -524,6 +512,13 @@ class ServerStorageTest {
       assertThat(fixture.store.get(METADATA_KEY)).isNull();
       assertThat(root.resolve("data/damaged-1/log")).isDirectory();
     }
+  }
+
+  /** Omits the tables that hold only the marker of the last run. */
+  private List<Path> findTablesOfManyKeys() throws IOException {
+    return findFiles("store/.*\\.sst").stream()
+        .filter(file -> file.toFile().length() > 2048)
+        .toList();
   }
 
   private Path findDataTable() throws IOException {

@@ -146,7 +146,7 @@ class ShardSizeMonitorTest {
   }
 
   private void writeBatch(StoreBatch batch) {
-    WriteBatchEncoder encoder = database.createEncoder((key, offset, length) -> {});
+    WriteBatchEncoder encoder = database.createEncoder(() -> {});
     assertThat(database.writeBatch(encoder.encodeBatch(batch))).isTrue();
   }
 

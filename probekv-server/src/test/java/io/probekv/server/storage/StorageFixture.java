@@ -4,8 +4,10 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.storage.LogStore;
 import io.probekv.core.storage.Store;
+import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.log.LogSettings;
 import io.probekv.protocol.peer.LogEntry;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -20,6 +22,7 @@ import java.util.function.Consumer;
 /** Real storage in a directory, with the test's thread as its only loop. */
 final class StorageFixture implements AutoCloseable {
   final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+  final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   final ServerStorage storage;
   final LogStore log;
   final Store store;
@@ -27,6 +30,12 @@ final class StorageFixture implements AutoCloseable {
   private final DataDirectory directory;
 
   StorageFixture(Path dataDirectory, Path syncCounterDirectory) throws IOException {
+    this(dataDirectory, syncCounterDirectory, ClusterVersions.THIRD, 16 << 20);
+  }
+
+  StorageFixture(
+      Path dataDirectory, Path syncCounterDirectory, int clusterVersion, long memoryBytes)
+      throws IOException {
     directory = DataDirectory.open(dataDirectory);
     directory.writeIdentity(new ServerIdentity(-7, 1));
     storage =
@@ -34,9 +43,13 @@ final class StorageFixture implements AutoCloseable {
             directory,
             1,
             new StorageSettings(
-                16 << 20, new LogSettings(64 << 10, 256 << 10, 100_000), 0, syncCounterDirectory),
-            new SimpleMeterRegistry(),
+                memoryBytes,
+                new LogSettings(64 << 10, 256 << 10, 100_000),
+                0,
+                syncCounterDirectory),
+            meters,
             fatalErrors::add);
+    storage.setClusterVersion(clusterVersion);
     Loop loop =
         (Loop)
             Proxy.newProxyInstance(
@@ -57,6 +70,14 @@ final class StorageFixture implements AutoCloseable {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     operation.accept(() -> result.complete(true));
     awaitResult(result);
+  }
+
+  void writeBatch(StoreBatch batch) throws InterruptedException {
+    awaitCallback(onWritten -> store.write(batch, onWritten));
+  }
+
+  double readGauge(String name) {
+    return meters.get(name).gauge().value();
   }
 
   List<LogEntry> readEntries(int groupId, long firstIndex) throws InterruptedException {

@@ -1,0 +1,138 @@
+package io.probekv.server.storage;
+
+import io.probekv.core.storage.KeyRange;
+import io.probekv.core.storage.StoreBatch;
+import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.storage.StoreWriter;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.WriteBatch;
+
+/**
+ * Makes batches visible, through the {@link WriteBuffer} or directly in RocksDB, and keeps the key
+ * filter and the estimate of garbage current. It belongs to one thread.
+ */
+final class BatchWriter {
+  /** Bounds the cost of a read while no batch can leave the buffer. */
+  private static final int MAX_BUFFERED_BATCH_COUNT = 4 * BufferDrainer.TARGET_BATCH_COUNT;
+
+  private final RocksDatabase database;
+  private final WriteBuffer buffer;
+  private final int bufferBytes;
+  private final KeyFilter.Adder filterAdder;
+  private final WriteBatchEncoder encoder;
+  private final Consumer<KeyRange> onRangeDeleted;
+  private @Nullable BatchBuilder builder;
+  private @Nullable BufferedBatch builtBatch;
+  private long deletedBytes;
+
+  /** {@code onRangeDeleted} receives the ranges to reclaim of a batch that bypasses the buffer. */
+  BatchWriter(
+      RocksDatabase database,
+      WriteBuffer buffer,
+      int bufferBytes,
+      KeyFilter filter,
+      Consumer<KeyRange> onRangeDeleted) {
+    this.database = database;
+    this.buffer = buffer;
+    this.bufferBytes = bufferBytes;
+    this.onRangeDeleted = onRangeDeleted;
+    filterAdder = filter.new Adder();
+    encoder = database.createEncoder(() -> buffer.removeBatches(0));
+  }
+
+  /** From now on, only a batch that exceeds the whole buffer bypasses it. */
+  void enableBuffer() {
+    if (builder == null) {
+      builder = new BatchBuilder(bufferBytes, buffer);
+    }
+  }
+
+  /**
+   * Waits while the buffer is full. Returns false if RocksDB refuses the batch for lack of space.
+   */
+  boolean writeBatch(StoreBatch batch) {
+    buffer.awaitBatchCountBelow(MAX_BUFFERED_BATCH_COUNT);
+    StoreBatch observedBatch =
+        writer -> {
+          ObservingWriter observer = new ObservingWriter(writer);
+          batch.writeTo(observer);
+          database.getLimiter().recordWrite(observer.writtenBytes);
+        };
+    WriteBatch encoded = encoder.encodeBatch(writer -> expandBatch(observedBatch, writer));
+    filterAdder.flushKeys();
+    BufferedBatch buffered = builtBatch;
+    if (buffered != null) {
+      encoded.close();
+      buffer.addBatch(buffered);
+      if (buffered.deletedRanges().stream().anyMatch(RangeReclaimer::shouldReclaim)) {
+        buffer.requestDrain();
+      }
+      return true;
+    }
+    if (encoder.isDiskFull()) {
+      encoded.close();
+      return false;
+    }
+    if (!database.writeBatch(encoded)) {
+      return false;
+    }
+    buffer.removeBatches(0);
+    encoder.getDeletedDataRanges().forEach(onRangeDeleted);
+    return true;
+  }
+
+  /** Returns and resets the estimated size of the values that puts and ranges have removed. */
+  long takeGarbageBytes() {
+    long byteCount = deletedBytes + filterAdder.takeOverwrittenBytes();
+    deletedBytes = 0;
+    return byteCount;
+  }
+
+  private void expandBatch(StoreBatch batch, StoreWriter directWriter) {
+    if (builder == null) {
+      batch.writeTo(directWriter);
+    } else {
+      builtBatch = builder.buildBatch(batch, directWriter);
+    }
+  }
+
+  private final class ObservingWriter implements StoreWriter {
+    long writtenBytes;
+    private final StoreWriter target;
+
+    ObservingWriter(StoreWriter target) {
+      this.target = target;
+    }
+
+    @Override
+    public void put(
+        byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
+      if (key[keyOffset] != StoreKeys.METADATA_PREFIX) {
+        filterAdder.addKey(key, keyOffset, keyLength, valueLength);
+      }
+      writtenBytes += keyLength + valueLength;
+      target.put(key, keyOffset, keyLength, value, valueOffset, valueLength);
+    }
+
+    @Override
+    public void putSeparately(byte[] key, byte[] value) {
+      writtenBytes += key.length + value.length;
+      target.putSeparately(key, value);
+    }
+
+    @Override
+    public void delete(byte[] key) {
+      writtenBytes += key.length;
+      target.delete(key);
+    }
+
+    @Override
+    public void deleteRange(KeyRange range) {
+      if (range.start()[0] != StoreKeys.METADATA_PREFIX && !range.isEmpty()) {
+        deletedBytes += database.estimateFileBytes(range);
+      }
+      target.deleteRange(range);
+    }
+  }
+}
