@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /** Creates the components of a shard's leader, and passes them its messages and ticks. */
 final class ShardLeader {
   private final LeaderContext context;
-  private final LockService locks;
+  private final Participant participant;
+private final LockService locks;
   private final InDoubtResolver resolver;
   private final Splitter splitter;
   private final DirectLocker directLocker;
@@ -44,7 +45,7 @@ final class ShardLeader {
 
   ShardLeader(LeaderContext context, SnapshotPins pins) {
     this.context = context;
-    Participant participant = new Participant(context);
+    participant = new Participant(context);
     locks = participant.getLocks();
     TransactionRegistry registry = locks.getRegistry();
     ReadBarrier barrier = new ReadBarrier(context, locks);
@@ -114,20 +115,29 @@ final class ShardLeader {
   }
 
   void handleMessage(int senderId, ShardMessage message) {
-    if (message instanceof ShardMessage.FindLeader find) {
+    // The frequent messages are tested by their classes. In JDK 17, a test of an interface writes
+    // to a field of the class, which all loops share.
+    if (message instanceof ShardMessage.Acquire acquire) {
+      handleLockingCall(acquire);
+    } else if (message instanceof ShardMessage.Prepare prepare) {
+      handleLockingCall(prepare);
+    } else if (message instanceof ShardMessage.Decide decide) {
+      participant.getVoter().handleDecision(decide);
+    } else if (message instanceof ShardMessage.FindLeader find) {
       context.environment.sendLocation(
           senderId,
           find.loopIndex(),
           find.shardId(),
           CoordinatorMessage.Location.LEADER,
           context.loop.getServerId());
-    } else if (!(message instanceof ShardMessage.LockingCall call
-        && splitter.interceptCall(call))) {
+    } else {
       getReceiver(message).handleMessage(senderId, message);
     }
   }
 
-  private LeaderComponent getReceiver(ShardMessage message) {
+  private void handleLockingCall(ShardMessage.LockingCall call) { if (!splitter.interceptCall(call)) { participant.handleLockingCall(call); } }
+
+private LeaderComponent getReceiver(ShardMessage message) {
     LeaderComponent receiver = receiversByMessageType.get(message.getClass());
     if (receiver != null) {
       return receiver;

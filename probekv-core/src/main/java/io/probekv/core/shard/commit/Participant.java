@@ -69,13 +69,9 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
     return ShardMessage.CommitMessage.class;
   }
 
-  @Override
-  public void handleMessage(int senderId, ShardMessage message) {
-    if (message instanceof ShardMessage.Decide decide) {
-      voter.handleDecision(decide);
-    } else if (message instanceof ShardMessage.LockingCall call) {
-      handleLockingCall(call);
-    } else if (message instanceof ShardMessage.ReleaseLocks release) {
+  /** Takes the commit messages other than locking calls and decisions, which have own methods. */
+@Override public void handleMessage(int senderId, ShardMessage message) {
+    if (message instanceof ShardMessage.ReleaseLocks release) {
       releaseUnprepared(release);
     } else if (message instanceof ShardMessage.Cancel cancel) {
       fencer.cancelPrepare(cancel);

@@ -43,24 +43,30 @@ public final class CallLoader {
    * because open snapshots need their values.
    */
   public List<Key> findUncachedKeys(ShardMessage.LockingCall call) {
-    List<Key> keys = List.of();
     if (call instanceof ShardMessage.Acquire acquire) {
-      for (int i = 0; i < acquire.keys().size(); i++) {
-        keys = appendIfUncached(keys, acquire.keys().get(i));
-      }
-    } else {
-      ShardMessage.Prepare prepare = (ShardMessage.Prepare) call;
-      for (int i = 0; i < prepare.conditions().size(); i++) {
-        keys = appendIfUncached(keys, prepare.conditions().get(i).key());
-      }
-      for (cursor.reset(prepare.writes()); cursor.next(); ) {
-        keys = appendIfUncached(keys, cursor);
-      }
+      return findUncachedKeys(acquire.keys());
     }
-    return keys.isEmpty() ? keys : data.findUncachedKeys(keys);
+    ShardMessage.Prepare prepare = (ShardMessage.Prepare) call;
+    List<Key> candidates = List.of();
+    for (int i = 0; i < prepare.conditions().size(); i++) {
+      candidates = appendIfUncached(candidates, prepare.conditions().get(i).key());
+    }
+    for (cursor.reset(prepare.writes()); cursor.next(); ) {
+      candidates = appendIfUncached(candidates, cursor);
+    }
+    return candidates.isEmpty() ? candidates : data.findUncachedKeys(candidates);
   }
 
-  private List<Key> appendIfUncached(List<Key> keys, KeyView key) {
+  /** Returns those of {@code keys} that must be loaded. Without any, it allocates nothing. */
+  public List<Key> findUncachedKeys(List<Key> keys) {
+    List<Key> candidates = List.of();
+    for (int i = 0; i < keys.size(); i++) {
+      candidates = appendIfUncached(candidates, keys.get(i));
+    }
+    return candidates.isEmpty() ? candidates : data.findUncachedKeys(candidates);
+  }
+
+private List<Key> appendIfUncached(List<Key> keys, KeyView key) {
     return data.tryCache(key) ? keys : LazyLists.appendElement(keys, key.toKey());
   }
 

@@ -1,5 +1,6 @@
 package io.probekv.core.shard.locking;
 
+import io.probekv.core.shard.data.ValueView;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.environment.LeaderComponent;
@@ -84,7 +85,7 @@ public final class DirectLocker implements LeaderComponent {
       onReply.accept(REFUSED);
       return;
     }
-    List<Key> uncachedKeys = data.findUncachedKeys(request.keys());
+    List<Key> uncachedKeys = loader.findUncachedKeys(request.keys());
     if (uncachedKeys.isEmpty()) {
       lockCachedKeys(request, onReply);
     } else {
@@ -121,17 +122,18 @@ public final class DirectLocker implements LeaderComponent {
   }
 
   private boolean servesKeys(List<Key> keys) {
-    return !context.log.isClosed()
-        && keys.stream()
-            .allMatch(
-                key ->
-                    key.getSlot() >= context.state.getFirstSlot()
-                        && key.getSlot() < context.getEndSlot());
+    for (int i = 0; i < keys.size(); i++) {
+      int slot = keys.get(i).getSlot();
+      if (slot < context.state.getFirstSlot() || slot >= context.getEndSlot()) {
+        return false;
+      }
+    }
+    return !context.log.isClosed();
   }
 
-  /** During a wait, a drain may have started, and the keys may have been evicted. */
+/** During a wait, a drain may have started, and the keys may have been evicted. */
   private boolean canGrantKeys(List<Key> keys) {
-    return !isDraining.getAsBoolean() && data.findUncachedKeys(keys).isEmpty();
+    return !isDraining.getAsBoolean() && loader.findUncachedKeys(keys).isEmpty();
   }
 
   private void lockCachedKeys(TxnRequest.TryLock request, Consumer<Reply> onReply) {
@@ -139,23 +141,24 @@ public final class DirectLocker implements LeaderComponent {
       onReply.accept(REFUSED);
       return;
     }
-    if (request.attempt().readsUncommitted()) {
-      request.keys().forEach(locks.getEarlyRelease()::releaseRequestedLock);
+    List<Key> keys = request.keys();
+    boolean isFree = true;
+    for (int i = 0; i < keys.size(); i++) {
+      if (request.attempt().readsUncommitted()) {
+        locks.getEarlyRelease().releaseRequestedLock(keys.get(i));
+      }
+      isFree &= !locks.getTable().isLocked(keys.get(i));
     }
-    boolean isFree = request.keys().stream().noneMatch(locks.getTable()::isLocked);
-    if (!canReadValues(request) || !(isFree || mayWait(request))) {
+if (!canReadValues(request) || !(isFree || mayWait(request))) {
       onReply.accept(REFUSED);
       return;
     }
     ShardTransaction transaction = recordRequest(request, !isFree);
     if (isFree) {
       LockMode mode = request.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED;
-      request
-          .keys()
-          .forEach(key -> locks.getTable().acquire(transaction, DirectWaits.WAIT_ID, key, mode));
+      for (int i = 0; i < keys.size(); i++) { locks.getTable().acquire(transaction, DirectWaits.WAIT_ID, keys.get(i), mode); }
       onReply.accept(readValues(transaction, request));
-    } else {
-      Key key = request.keys().get(0);
+    } else { Key key = keys.get(0);
       locks
           .getDirectWaits()
           .startWait(
@@ -273,20 +276,20 @@ public final class DirectLocker implements LeaderComponent {
 
   private boolean canReadValues(TxnRequest.TryLock request) {
     AttemptIdentity attempt = request.attempt();
-    return request.keys().stream()
-        .allMatch(
-            key ->
-                hasSimpleValue(key) && (attempt.readsUncommitted() || !isAheadOfAge(key, attempt)));
+    for (int i = 0; i < request.keys().size(); i++) {
+      Key key = request.keys().get(i);
+      if (!hasSimpleValue(key) || (!attempt.readsUncommitted() && isAheadOfAge(key, attempt))) {
+        return false;
+      }
+    }
+    return true;
   }
 
-  /** A striped counter needs its coordinator, and an expiry is a change with a later timestamp. */
+/** A striped counter needs its coordinator, and an expiry is a change with a later timestamp. */
   private boolean hasSimpleValue(Key key) {
     Write.Put put = locks.getEarlyRelease().findUncommittedPut(key);
-    byte[] stored = data.readLatest(key);
-    return !locks.getStripes().isPart(key)
+    ValueView value = data.viewLatest(key); return !locks.getStripes().isPart(key)
         && (put == null || (!put.kind().isStriped() && put.value().length <= MAX_VALUE_BYTES))
-        && (stored == null
-            || (stored.length <= MAX_VALUE_BYTES
-                && StoredValues.getExpiry(stored) == StoredValues.NO_EXPIRY));
+        && value.getValueLength() < MAX_VALUE_BYTES && value.getExpiry() == StoredValues.NO_EXPIRY;
   }
 }

@@ -56,9 +56,9 @@ public final class LockedReader {
               attributes.getTtlsMs(),
               locks.getAdmission().isFirstCongestedCall(acquire, blocksOthers));
       if (acquire.confirmsLeadership()) {
-        context.replica.confirmLeadership(() -> environment.sendResponse(granted));
+        context.replica.confirmLeadership(() -> context.loop.send(acquire.txnId().serverId(), granted));
       } else {
-        environment.sendResponse(granted);
+        context.loop.send(acquire.txnId().serverId(), granted);
       }
     }
   }

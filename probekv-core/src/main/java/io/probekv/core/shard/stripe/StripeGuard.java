@@ -89,7 +89,8 @@ public final class StripeGuard implements LeaderComponent {
 
   @Override
   public void tick() {
-    confirmer.tick();
+    pendingAdditions.values().removeIf(StripeWriter::isReleased);
+confirmer.tick();
     planner.tick(context.getEndSlot());
   }
 
@@ -158,7 +159,7 @@ public final class StripeGuard implements LeaderComponent {
     for (int i = 0; i < writes.size(); i++) {
       Write.AddStripes addition = writes.get(i).asAddStripes();
       if (addition != null && !addition.isMove()) {
-        pendingAdditions.values().removeIf(other -> other.isReleased());
+        
         pendingAdditions.put(addition.key(), transaction);
       } else if (!stripeCounts.isEmpty() && writes.get(i).asAdd() == null) {
         recordMerge(transaction, writes.get(i));
@@ -209,11 +210,7 @@ public final class StripeGuard implements LeaderComponent {
 
   private boolean hasPendingAddition(KeyView key) {
     StripeWriter transaction = pendingAdditions.isEmpty() ? null : pendingAdditions.findValue(key);
-    if (transaction != null && transaction.isReleased()) {
-      pendingAdditions.remove(key.toKey());
-      return false;
-    }
-    return transaction != null;
+    return transaction != null && !transaction.isReleased();
   }
 
   private boolean allowsChange(Write write) {
