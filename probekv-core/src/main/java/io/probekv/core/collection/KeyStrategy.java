@@ -16,7 +16,7 @@ public enum KeyStrategy implements Hash.Strategy<KeyView> {
   @Override
   public boolean equals(@Nullable KeyView first, @Nullable KeyView second) {
     return first == null || second == null
-        ? first == null && second == null
+        ? (first == null && second == null)
         : first.hasSameKey(second);
   }
 }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardLeader {
   private final LeaderContext context;
   private final Participant participant;
-private final LockService locks;
+  private final LockService locks;
   private final InDoubtResolver resolver;
   private final Splitter splitter;
   private final DirectLocker directLocker;
@@ -135,9 +135,13 @@ private final LockService locks;
     }
   }
 
-  private void handleLockingCall(ShardMessage.LockingCall call) { if (!splitter.interceptCall(call)) { participant.handleLockingCall(call); } }
+  private void handleLockingCall(ShardMessage.LockingCall call) {
+    if (!splitter.interceptCall(call)) {
+      participant.handleLockingCall(call);
+    }
+  }
 
-private LeaderComponent getReceiver(ShardMessage message) {
+  private LeaderComponent getReceiver(ShardMessage message) {
     LeaderComponent receiver = receiversByMessageType.get(message.getClass());
     if (receiver != null) {
       return receiver;

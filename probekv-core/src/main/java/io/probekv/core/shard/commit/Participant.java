@@ -70,7 +70,8 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
   }
 
   /** Takes the commit messages other than locking calls and decisions, which have own methods. */
-@Override public void handleMessage(int senderId, ShardMessage message) {
+  @Override
+  public void handleMessage(int senderId, ShardMessage message) {
     if (message instanceof ShardMessage.ReleaseLocks release) {
       releaseUnprepared(release);
     } else if (message instanceof ShardMessage.Cancel cancel) {

@@ -106,20 +106,26 @@ public final class Voter {
   public void handleDecision(ShardMessage.Decide decide) {
     ShardTransaction transaction = registry.findTransaction(decide.txnId());
     // A deposed leader may still have an earlier attempt.
-    if (transaction != null && (decide.commitTimestamp() == ShardMessage.ABORTED || transaction.getStartTimestamp() == decide.startTimestamp())) {
+    if (transaction != null
+        && (decide.commitTimestamp() == ShardMessage.ABORTED
+            || transaction.getStartTimestamp() == decide.startTimestamp())) {
       decideTransaction(transaction, decide.commitTimestamp());
     }
   }
 
-/**
+  /**
    * Applies an outcome that durable votes decided, and releases the locks without waiting for the
    * log.
    */
   public void decideTransaction(TxnId txnId, long commitTimestamp) {
     ShardTransaction transaction = registry.findTransaction(txnId);
-    if (transaction != null) { decideTransaction(transaction, commitTimestamp); } }
+    if (transaction != null) {
+      decideTransaction(transaction, commitTimestamp);
+    }
+  }
 
-private void decideTransaction(ShardTransaction transaction, long commitTimestamp) { boolean committed = commitTimestamp != ShardMessage.ABORTED;
+  private void decideTransaction(ShardTransaction transaction, long commitTimestamp) {
+    boolean committed = commitTimestamp != ShardMessage.ABORTED;
     if (committed && transaction.isVotePending()) {
       // Another leader cast this shard's vote. The prepare or a dependency is not applied here yet,
       // so the locks stay, and recovery learns the outcome again.
@@ -302,7 +308,9 @@ private void decideTransaction(ShardTransaction transaction, long commitTimestam
   }
 
   void sendVote(ShardMessage.Call call, Vote vote, boolean blocksOthers) {
-    context.loop.send(call.txnId().serverId(), new CoordinatorMessage.Voted(
+    context.loop.send(
+        call.txnId().serverId(),
+        new CoordinatorMessage.Voted(
             call.txnId(),
             call.waitId(),
             vote.equals(WITHDRAWN) ? REPEATED_WITHDRAWAL : vote,

@@ -89,7 +89,8 @@ public final class ShardEnvironment {
 
   public void sendResponse(CoordinatorMessage.Response response) {
     pendingReads.removeRead(response.txnId(), response.waitId());
- loop.send(response.txnId().serverId(), response); }
+    loop.send(response.txnId().serverId(), response);
+  }
 
   /** Fails {@code call}. The coordinator puts the shard's name before {@code reason}. */
   public void rejectCall(ShardMessage.Call call, ErrorCode code, String reason) {
@@ -129,7 +130,8 @@ public final class ShardEnvironment {
     List<byte @Nullable []> values = new ArrayList<>(keys.size());
     long totalBytes = 0;
     int prefixBytes = call.truncatesValues() ? Limits.TRUNCATED_VALUE_BYTES : Integer.MAX_VALUE;
-    for (int i = 0; i < keys.size(); i++) { byte[] stored = reader.readKey(keys.get(i), prefixBytes);
+    for (int i = 0; i < keys.size(); i++) {
+      byte[] stored = reader.readKey(keys.get(i), prefixBytes);
       byte[] value = StoredValues.decodeValue(stored);
       if (stored != null
           && value != null

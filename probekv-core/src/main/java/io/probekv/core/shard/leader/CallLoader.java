@@ -66,7 +66,7 @@ public final class CallLoader {
     return candidates.isEmpty() ? candidates : data.findUncachedKeys(candidates);
   }
 
-private List<Key> appendIfUncached(List<Key> keys, KeyView key) {
+  private List<Key> appendIfUncached(List<Key> keys, KeyView key) {
     return data.tryCache(key) ? keys : LazyLists.appendElement(keys, key.toKey());
   }
 

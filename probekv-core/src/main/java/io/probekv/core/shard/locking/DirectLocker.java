@@ -1,8 +1,8 @@
 package io.probekv.core.shard.locking;
 
-import io.probekv.core.shard.data.ValueView;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.shard.data.ShardData;
+import io.probekv.core.shard.data.ValueView;
 import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.leader.CallLoader;
 import io.probekv.core.shard.leader.LeaderContext;
@@ -131,7 +131,7 @@ public final class DirectLocker implements LeaderComponent {
     return !context.log.isClosed();
   }
 
-/** During a wait, a drain may have started, and the keys may have been evicted. */
+  /** During a wait, a drain may have started, and the keys may have been evicted. */
   private boolean canGrantKeys(List<Key> keys) {
     return !isDraining.getAsBoolean() && loader.findUncachedKeys(keys).isEmpty();
   }
@@ -149,16 +149,19 @@ public final class DirectLocker implements LeaderComponent {
       }
       isFree &= !locks.getTable().isLocked(keys.get(i));
     }
-if (!canReadValues(request) || !(isFree || mayWait(request))) {
+    if (!canReadValues(request) || !(isFree || mayWait(request))) {
       onReply.accept(REFUSED);
       return;
     }
     ShardTransaction transaction = recordRequest(request, !isFree);
     if (isFree) {
       LockMode mode = request.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED;
-      for (int i = 0; i < keys.size(); i++) { locks.getTable().acquire(transaction, DirectWaits.WAIT_ID, keys.get(i), mode); }
+      for (int i = 0; i < keys.size(); i++) {
+        locks.getTable().acquire(transaction, DirectWaits.WAIT_ID, keys.get(i), mode);
+      }
       onReply.accept(readValues(transaction, request));
-    } else { Key key = keys.get(0);
+    } else {
+      Key key = keys.get(0);
       locks
           .getDirectWaits()
           .startWait(
@@ -285,11 +288,13 @@ if (!canReadValues(request) || !(isFree || mayWait(request))) {
     return true;
   }
 
-/** A striped counter needs its coordinator, and an expiry is a change with a later timestamp. */
+  /** A striped counter needs its coordinator, and an expiry is a change with a later timestamp. */
   private boolean hasSimpleValue(Key key) {
     Write.Put put = locks.getEarlyRelease().findUncommittedPut(key);
-    ValueView value = data.viewLatest(key); return !locks.getStripes().isPart(key)
+    ValueView value = data.viewLatest(key);
+    return !locks.getStripes().isPart(key)
         && (put == null || (!put.kind().isStriped() && put.value().length <= MAX_VALUE_BYTES))
-        && value.getValueLength() < MAX_VALUE_BYTES && value.getExpiry() == StoredValues.NO_EXPIRY;
+        && value.getValueLength() < MAX_VALUE_BYTES
+        && value.getExpiry() == StoredValues.NO_EXPIRY;
   }
 }

@@ -56,7 +56,8 @@ public final class LockedReader {
               attributes.getTtlsMs(),
               locks.getAdmission().isFirstCongestedCall(acquire, blocksOthers));
       if (acquire.confirmsLeadership()) {
-        context.replica.confirmLeadership(() -> context.loop.send(acquire.txnId().serverId(), granted));
+        context.replica.confirmLeadership(
+            () -> context.loop.send(acquire.txnId().serverId(), granted));
       } else {
         context.loop.send(acquire.txnId().serverId(), granted);
       }

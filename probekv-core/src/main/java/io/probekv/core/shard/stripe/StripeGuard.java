@@ -90,7 +90,7 @@ public final class StripeGuard implements LeaderComponent {
   @Override
   public void tick() {
     pendingAdditions.values().removeIf(StripeWriter::isReleased);
-confirmer.tick();
+    confirmer.tick();
     planner.tick(context.getEndSlot());
   }
 
@@ -159,7 +159,7 @@ confirmer.tick();
     for (int i = 0; i < writes.size(); i++) {
       Write.AddStripes addition = writes.get(i).asAddStripes();
       if (addition != null && !addition.isMove()) {
-        
+
         pendingAdditions.put(addition.key(), transaction);
       } else if (!stripeCounts.isEmpty() && writes.get(i).asAdd() == null) {
         recordMerge(transaction, writes.get(i));
