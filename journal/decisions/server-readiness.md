@@ -44,3 +44,20 @@ server slow, which then keeps that server unready, and it does not make the serv
 A server refused transactions as soon as it was `REMOVING`, with a reason that clients did not know. If all three replicas of a shard were leaving,
 a client tried only those, for up to 30 s. It now coordinates until it has no replica. Its refusal then has the reason `SHUTTING_DOWN`, for which
 clients, those of 1.1.0 too, already avoid a server and refresh their map.
+
+## Results
+
+Single runs of `payments` with one loop a server. All processes shared four CPUs of a machine whose load average was 20 to 100, so p99 was
+30 to 700 ms with or without an operation. **These runs say nothing about the SLO.** Every audit passed.
+
+| Operation | Rate | Failed | Notes |
+|---|---|---|---|
+| Rolling restart, before | 8,000/s | 258,488 | The rate overloaded these CPUs, so it is no fair baseline. Both measured restarts were judged slow while they caught up. |
+| Rolling restart of three | 3,000/s | 0 | No slow verdict. Ready 20 s after each server began to listen. It ended with 5, 4 and 4 leaderships. |
+| Remove one server from each zone of six | 500/s | 0 | The slowest payment took 0.9 s. |
+| Add one server to each zone of three | 1,000/s | 0 | The new servers were ready after 35 s, with four leaderships each. |
+
+The rules' own gains were not measured. `RoutineOperationsTest` and `ReturningServerTest` fail without the rules for measurement, the handover, readiness,
+the half-busy receiver and the leaving server. [routine_operations.py](../experiments/routine_operations.py) gives each server its own CPUs, for a run at 60% of the sustained rate, which is still to be made.
+
+The warning of `status` assumes that utilization grows with the square root of the load, and so appears from 74% with three equal zones. That threshold was not calibrated.
