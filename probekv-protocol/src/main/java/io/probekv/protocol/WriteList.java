@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * are those of a {@code List<Write>}, so passing it from a request to a prepare and to a log entry
  * only copies them.
  *
- * <p>A {@link WriteCursor} reads it without allocating. {@link #get} decodes an object, and is for
+ * <p>A {@link WriteCursor} reads it without allocating. {@link #get} decodes a new object each time, and is for
  * code that is not on the path of every commit.
  */
 public final class WriteList extends AbstractList<Write> implements RandomAccess {
@@ -40,7 +40,6 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
   private final int[] index;
   private final int sizeBytes;
   private final boolean hasAdditions;
-  private Write @Nullable [] decodedWrites;
 
   private WriteList(
       byte[] bytes, int firstOffset, int[] index, int sizeBytes, boolean hasAdditions) {
@@ -65,9 +64,7 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
     }
     Builder builder = new Builder(writes.size(), Math.toIntExact(byteCount));
     writes.forEach(builder::append);
-    WriteList list = builder.build();
-    list.decodedWrites = writes.toArray(Write[]::new);
-    return list;
+    return builder.build();
   }
 
   /**
@@ -180,15 +177,7 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
   @Override
   public Write get(int writeIndex) {
     Objects.checkIndex(writeIndex, size());
-    Write[] decoded = decodedWrites;
-    if (decoded == null) {
-      decoded = new Write[size()];
-      decodedWrites = decoded;
-    }
-    if (decoded[writeIndex] == null) {
-      decoded[writeIndex] = new WriteCursor().moveTo(this, writeIndex).toWrite();
-    }
-    return decoded[writeIndex];
+    return new WriteCursor().moveTo(this, writeIndex).toWrite();
   }
 
   /** Returns the writes at the first {@code count} of {@code writeIndexes}, which must ascend. */

@@ -3,7 +3,7 @@ package io.probekv.core.collection;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
- * Finds positive ids by a hash, in one array with linear probing. The caller keeps the keys, and
+ * Finds nonzero ids by a hash, in one array with linear probing. The caller keeps the keys, and
  * compares them only for ids whose whole hash matches:
  *
  * <pre>{@code
@@ -15,9 +15,24 @@ public final class HashIndex {
   private static final int RETAINED_CAPACITY = 2048;
 
   /** Each entry has a hash in its high half and an id in its low half. A free one is 0. */
-  private long[] entries = new long[MIN_CAPACITY];
+  private long[] entries;
 
+  private final double maxLoad;
   private int size;
+
+  public HashIndex() {
+    this(MIN_CAPACITY, 0.5);
+  }
+
+  /** The array doubles, in one step, once over the share {@code maxLoad} of it is used. */
+  public HashIndex(int capacity, double maxLoad) {
+    entries = new long[Math.max(MIN_CAPACITY, capacity)];
+    this.maxLoad = maxLoad;
+  }
+
+  public long getAllocatedBytes() {
+    return (long) entries.length * Long.BYTES;
+  }
 
   public int size() {
     return size;
@@ -25,18 +40,27 @@ public final class HashIndex {
 
   /** Returns the position of the first entry with {@code hash}, or -1. */
   public int findFirst(int hash) {
-    return findNext(hash, HashCommon.mix(hash) - 1);
+    return findFrom(hash, getHome(hash));
   }
 
   /** Returns the position of the entry with {@code hash} that follows {@code position}, or -1. */
   public int findNext(int hash, int position) {
-    int mask = entries.length - 1;
-    for (int i = (position + 1) & mask; entries[i] != 0; i = (i + 1) & mask) {
-      if (getHash(entries[i]) == hash) {
-        return i;
+    return findFrom(hash, getNext(position));
+  }
+
+  /** Returns the position of an entry that {@link #addEntry} has added. */
+  public int getPosition(int hash, int id) {
+    int position = getHome(hash);
+    for (long entry = encodeEntry(hash, id); entries[position] != entry; position = getNext(position)) {
+      if (entries[position] == 0) {
+        throw new IllegalArgumentException("no entry has hash " + hash + " and id " + id);
       }
     }
-    return -1;
+    return position;
+  }
+
+  public void setId(int position, int id) {
+    entries[position] = encodeEntry(getHash(entries[position]), id);
   }
 
   public int getId(int position) {
@@ -48,28 +72,27 @@ public final class HashIndex {
    * no branch, so the cache misses of successive calls overlap.
    */
   public int peekId(int hash) {
-    return (int) entries[HashCommon.mix(hash) & (entries.length - 1)];
+    return (int) entries[getHome(hash)];
   }
 
-  public void addEntry(int hash, int id) {
-    if (++size > entries.length / 2) {
+  /** Returns the position of the new entry. */
+  public int addEntry(int hash, int id) {
+    if (++size > entries.length * maxLoad) {
       resizeEntries(2 * entries.length);
     }
-    insertEntry(encodeEntry(hash, id));
+    return insertEntry(encodeEntry(hash, id));
   }
 
   /** Removes an entry that {@link #addEntry} has added. */
   public void removeEntry(int hash, int id) {
-    int mask = entries.length - 1;
-    int gap = HashCommon.mix(hash) & mask;
-    for (long entry = encodeEntry(hash, id); entries[gap] != entry; gap = (gap + 1) & mask) {
-      if (entries[gap] == 0) {
-        throw new IllegalArgumentException("no entry has hash " + hash + " and id " + id);
-      }
-    }
+    removePosition(getPosition(hash, id));
+  }
+
+  public void removePosition(int position) {
+    int gap = position;
     // Each later entry of the cluster fills the gap unless its home position follows the gap.
-    for (int i = (gap + 1) & mask; entries[i] != 0; i = (i + 1) & mask) {
-      if (((i - HashCommon.mix(getHash(entries[i]))) & mask) >= ((i - gap) & mask)) {
+    for (int i = getNext(gap); entries[i] != 0; i = getNext(i)) {
+      if (getDistance(getHome(getHash(entries[i])), i) >= getDistance(gap, i)) {
         entries[gap] = entries[i];
         gap = i;
       }
@@ -95,17 +118,39 @@ public final class HashIndex {
     }
   }
 
-  private void insertEntry(long entry) {
-    int mask = entries.length - 1;
-    int position = HashCommon.mix(getHash(entry)) & mask;
+  private int findFrom(int hash, int firstPosition) {
+    for (int i = firstPosition; entries[i] != 0; i = getNext(i)) {
+      if (getHash(entries[i]) == hash) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  private int insertEntry(long entry) {
+    int position = getHome(getHash(entry));
     while (entries[position] != 0) {
-      position = (position + 1) & mask;
+      position = getNext(position);
     }
     entries[position] = entry;
+    return position;
+  }
+
+  /** Scales the mixed hash to the capacity, which need not be a power of two. */
+  private int getHome(int hash) {
+    return (int) ((Integer.toUnsignedLong(HashCommon.mix(hash)) * entries.length) >>> Integer.SIZE);
+  }
+
+  private int getNext(int position) {
+    return position + 1 == entries.length ? 0 : position + 1;
+  }
+
+  private int getDistance(int from, int to) {
+    return to >= from ? to - from : to - from + entries.length;
   }
 
   private static long encodeEntry(int hash, int id) {
-    return (long) hash << Integer.SIZE | id;
+    return (long) hash << Integer.SIZE | Integer.toUnsignedLong(id);
   }
 
   private static int getHash(long entry) {

@@ -1,5 +1,6 @@
 package io.probekv.core.shard.data;
 
+import io.probekv.core.collection.HashIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -19,7 +20,7 @@ final class Evictor {
   private static final int MAX_COPY_BUDGET_BYTES = 256 << 10;
 
   private final EntryRings rings;
-  private final EntryIndex index;
+  private final HashIndex index;
   private final UndoLog undoLog;
   private final long limitBytes;
   private final int stepBytes;
@@ -35,7 +36,7 @@ final class Evictor {
   @SuppressWarnings("UnusedVariable")
   private long touchedSum;
 
-  Evictor(EntryRings rings, EntryIndex index, UndoLog undoLog, long limitBytes) {
+  Evictor(EntryRings rings, HashIndex index, UndoLog undoLog, long limitBytes) {
     this.rings = rings;
     this.index = index;
     this.undoLog = undoLog;
@@ -118,7 +119,7 @@ final class Evictor {
     touchedSum += ring.touchRecords(end);
     for (long position = ring.getHead(); position < end; ) {
       if (entry.moveTo(ring, position).getCredit() != TableEntry.UNINDEXED) {
-        touchedSum += index.touchHome(entry.getKeyHash());
+        touchedSum += index.peekId(entry.getKeyHash());
       }
       position = ring.getNextRecord(position, entry.getSizeBytes());
     }
@@ -137,23 +138,23 @@ final class Evictor {
   }
 
   private void evictEntry(TableEntry entry, int address, int sizeBytes) {
-    int cell = index.getCell(entry.getKeyHash(), address);
+    int cell = index.getPosition(entry.getKeyHash(), address);
     long journalPosition = entry.getJournalPosition();
     if (entry.getCredit() > 0 && copyBudgetBytes > 0) {
       copyBudgetBytes -= sizeBytes;
       long position = rings.resident.appendRecord(sizeBytes);
       entry.copyTo(rings.resident, position, sizeBytes);
       entry.moveTo(rings.resident, position).setCredit(entry.getCredit() - 1);
-      index.setAddress(cell, EntryRings.toAddress(true, position));
+      index.setId(cell, EntryRings.toAddress(true, position));
     } else if (EntryRings.isResident(address)
         && entry.isWritten()
         && journalPosition >= rings.journal.getHead()) {
       // The store may still lack the value, so its copy in the journal takes over.
       int credit = entry.getCredit();
       entry.moveTo(rings.journal, journalPosition).setCredit(credit);
-      index.setAddress(cell, EntryRings.toAddress(false, journalPosition));
+      index.setId(cell, EntryRings.toAddress(false, journalPosition));
     } else {
-      index.removeCell(cell);
+      index.removePosition(cell);
       undoLog.raiseHorizon(entry.getMaxTimestamp());
       if (entry.isWritten()) {
         lastDroppedWritePosition = Math.max(lastDroppedWritePosition, journalPosition);

@@ -1,5 +1,6 @@
 package io.probekv.core.shard.data;
 
+import io.probekv.core.collection.HashIndex;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.KeyView;
 import io.probekv.protocol.WriteList;
@@ -14,7 +15,7 @@ public final class KeyPrefetcher {
   /** Further keys of a batch are ignored, because their entries would evict the first ones. */
   private static final int MAX_KEY_COUNT = 1024;
 
-  private final EntryIndex index;
+  private final HashIndex index;
   private final EntryRings rings;
 
   /** Key hashes, which {@link #prefetchKeys} replaces with addresses. */
@@ -26,7 +27,7 @@ public final class KeyPrefetcher {
   @SuppressWarnings("UnusedVariable")
   private long touchedSum;
 
-  KeyPrefetcher(EntryIndex index, EntryRings rings) {
+  KeyPrefetcher(HashIndex index, EntryRings rings) {
     this.index = index;
     this.rings = rings;
   }
@@ -53,14 +54,14 @@ public final class KeyPrefetcher {
   public void prefetchKeys() {
     long sum = 0;
     for (int i = 0; i < keyCount; i++) {
-      sum += index.touchHome(items[i]);
+      sum += index.peekId(items[i]);
     }
     // This pass branches on the loaded cells, which would end the overlap in the previous one.
     int addressCount = 0;
     for (int i = 0; i < keyCount; i++) {
       int cell = index.findFirst(items[i]);
-      if (cell != EntryIndex.NOT_FOUND) {
-        items[addressCount++] = index.getAddress(cell);
+      if (cell >= 0) {
+        items[addressCount++] = index.getId(cell);
       }
     }
     for (int i = 0; i < addressCount; i++) {

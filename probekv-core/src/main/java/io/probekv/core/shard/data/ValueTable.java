@@ -1,5 +1,6 @@
 package io.probekv.core.shard.data;
 
+import io.probekv.core.collection.HashIndex;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.KeyView;
@@ -25,7 +26,12 @@ public final class ValueTable {
   /** The rings leave at most so many segments partly unused. */
   private static final int PARTIAL_SEGMENT_COUNT = 5;
 
-  private static final int MIN_CELL_COUNT = 16;
+  /**
+   * The index has a cell for each cache line of the capacity, of which the rings get less than this
+   * share. It grows only while unwritten changes keep the table far above its capacity, which the
+   * limits on those allow only in a small one.
+   */
+  private static final double MAX_INDEX_LOAD = 0.92;
 
   /**
    * The movable views are replaced this often, which keeps them in the young generation. Storing a
@@ -49,7 +55,7 @@ public final class ValueTable {
   private final SegmentPool pool;
   private final EntryRings rings;
   private final SegmentRing journal;
-  private final EntryIndex index;
+  private final HashIndex index;
   private final UndoLog undoLog;
   private final Evictor evictor;
   private final KeyPrefetcher prefetcher;
@@ -58,14 +64,14 @@ public final class ValueTable {
   private NewValue newValue = new NewValue();
   private int lookupCount;
 
-  /** The index cell of the current entry, or {@code NOT_FOUND} if the last lookup failed. */
+  /** The index cell of the current entry, or -1 if the last lookup failed. */
   private int cell;
 
   private int generation;
 
   public ValueTable(long requestedBytes) {
     long capacityBytes = Math.min(requestedBytes, MAX_CAPACITY_BYTES);
-    index = new EntryIndex((int) Math.max(MIN_CELL_COUNT, capacityBytes / TableEntry.LINE_BYTES));
+    index = new HashIndex((int) (capacityBytes / TableEntry.LINE_BYTES), MAX_INDEX_LOAD);
     pool = new SegmentPool(capacityBytes - index.getAllocatedBytes());
     rings = new EntryRings(pool);
     journal = rings.journal;
@@ -117,7 +123,7 @@ public final class ValueTable {
   /** Returns a journal position above that of every existing entry, and of no future one. */
   long markGenerationStart() {
     generation++;
-    if (!index.isEmpty()) {
+    if (index.size() > 0) {
       // A loaded entry has the tail as its position, so an empty entry advances that.
       long position = journal.appendRecord(TableEntry.LINE_BYTES);
       copy.moveTo(journal, position).initialize(Key.of(""), position);
@@ -162,7 +168,7 @@ public final class ValueTable {
     }
     int hash = key.getKeyHash();
     for (cell = index.findFirst(hash); cell >= 0; cell = index.findNext(hash, cell)) {
-      if (rings.moveEntry(entry, index.getAddress(cell)).hasKeyBytes(key)) {
+      if (rings.moveEntry(entry, index.getId(cell)).hasKeyBytes(key)) {
         return entry;
       }
     }
@@ -171,13 +177,13 @@ public final class ValueTable {
 
   void forEachEntryWithHash(int hash, Consumer<TableEntry> visitor) {
     for (int i = index.findFirst(hash); i >= 0; i = index.findNext(hash, i)) {
-      visitor.accept(rings.moveEntry(copy, index.getAddress(i)));
+      visitor.accept(rings.moveEntry(copy, index.getId(i)));
     }
   }
 
   /** Records that the value of the current entry was read. */
   void recordRead() {
-    if (EntryRings.isResident(index.getAddress(cell))) {
+    if (EntryRings.isResident(index.getId(cell))) {
       int credit = getReuseCredit(entry.getFieldBytes());
       if (entry.getCredit() < credit) {
         entry.setCredit(credit);
@@ -200,7 +206,7 @@ public final class ValueTable {
   /** Adds to the current entry, which must allow {@link ValueFields#addDelta}. */
   void addInPlace(long delta, long commitTimestamp, DirtyEntries dirty) {
     int undoReference = undoLog.appendDelta(entry, delta, commitTimestamp);
-    if (!EntryRings.isResident(index.getAddress(cell)) && !dirty.contains(entry)) {
+    if (!EntryRings.isResident(index.getId(cell)) && !dirty.contains(entry)) {
       // A checkpoint may be reading the journal's entry.
       int sizeBytes = entry.getSizeBytes();
       boolean isResident = isSmall(entry.getFieldBytes(), sizeBytes);
@@ -209,7 +215,7 @@ public final class ValueTable {
       entry.copyTo(ring, position, sizeBytes);
       retireEntry();
       entry.moveTo(ring, position).clearWritten();
-      index.setAddress(cell, EntryRings.toAddress(isResident, position));
+      index.setId(cell, EntryRings.toAddress(isResident, position));
     }
     ValueFields.addDelta(entry.getBytes(), entry.getValueField(), delta);
     entry.setCredit(getReuseCredit(entry.getFieldBytes()));
@@ -222,7 +228,7 @@ public final class ValueTable {
    * @param keepsHistory whether to copy a large value that would be evicted long before the record
    */
   int appendPutUndo(long commitTimestamp, boolean keepsHistory) {
-    int address = index.getAddress(cell);
+    int address = index.getId(cell);
     return entry.getFieldBytes() <= UndoLog.MAX_IMAGE_BYTES
             || (keepsHistory && evictor.isNearEviction(address))
         ? undoLog.appendImage(entry, false, 0, commitTimestamp)
@@ -246,7 +252,7 @@ public final class ValueTable {
     boolean isReused = hasValidEntry && !entry.isMissing() && !value.isMissing();
     boolean isDirty = hasValidEntry && dirty.contains(entry);
     if (hasValidEntry
-        && (isDirty || EntryRings.isResident(index.getAddress(cell)))
+        && (isDirty || EntryRings.isResident(index.getId(cell)))
         && entry.getFieldBytes() <= UndoLog.MAX_IMAGE_BYTES
         && entry.getSizeBytes() == TableEntry.computeSize(key.getKeyLength(), fieldBytes)) {
       value.moveTo(entry);
@@ -254,7 +260,7 @@ public final class ValueTable {
       if (isDirty) {
         copy.moveTo(journal, entry.getJournalPosition()).clearWritten();
       }
-      if (cell != EntryIndex.NOT_FOUND) {
+      if (cell >= 0) {
         retireEntry();
       }
       appendEntry(key, value);
@@ -271,7 +277,7 @@ public final class ValueTable {
   /** Makes the journal have the current entry, as one of {@code dirty}. */
   private void finishWrite(long maxTimestamp, int undoReference, DirtyEntries dirty) {
     entry.setHistory(maxTimestamp, undoReference);
-    int address = index.getAddress(cell);
+    int address = index.getId(cell);
     int sizeBytes = entry.getSizeBytes();
     boolean isResident = EntryRings.isResident(address);
     if (!dirty.contains(entry)) {
@@ -295,16 +301,16 @@ public final class ValueTable {
     entry.moveTo(ring, position).initialize(key, isResident ? journal.getTail() : position);
     value.moveTo(entry);
     int address = EntryRings.toAddress(isResident, position);
-    if (cell == EntryIndex.NOT_FOUND) {
-      cell = index.addAddress(key.getKeyHash(), address);
+    if (cell < 0) {
+      cell = index.addEntry(key.getKeyHash(), address);
     } else {
-      index.setAddress(cell, address);
+      index.setId(cell, address);
     }
   }
 
   private void retireEntry() {
     entry.setCredit(TableEntry.UNINDEXED);
-    if (EntryRings.isResident(index.getAddress(cell))) {
+    if (EntryRings.isResident(index.getId(cell))) {
       rings.residentGarbageBytes += entry.getSizeBytes();
     }
   }
