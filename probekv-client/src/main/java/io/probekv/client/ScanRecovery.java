@@ -92,7 +92,7 @@ final class ScanRecovery {
       @Nullable TxnRequest sentScan,
       Reply.Failure failure,
       boolean isCoordinatorResponsive) {
-    // Any other read may have failed because the version cache has dropped the snapshot.
+    // Any other read may have failed because the undo log has dropped the snapshot.
     boolean mayResume =
         read == resumption
             || !isCoordinatorResponsive

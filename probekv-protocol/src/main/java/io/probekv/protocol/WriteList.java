@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * are those of a {@code List<Write>}, so passing it from a request to a prepare and to a log entry
  * only copies them.
  *
- * <p>A {@link WriteCursor} reads it without allocating. {@link #get} decodes a new object each time, and is for
- * code that is not on the path of every commit.
+ * <p>A {@link WriteCursor} reads it without allocating. {@link #get} decodes a new object each
+ * time, and is for code that is not on the path of every commit.
  */
 public final class WriteList extends AbstractList<Write> implements RandomAccess {
   public static final WriteList EMPTY = new WriteList(new byte[0], 0, new int[0], 0, false);

@@ -51,7 +51,9 @@ public final class HashIndex {
   /** Returns the position of an entry that {@link #addEntry} has added. */
   public int getPosition(int hash, int id) {
     int position = getHome(hash);
-    for (long entry = encodeEntry(hash, id); entries[position] != entry; position = getNext(position)) {
+    for (long entry = encodeEntry(hash, id);
+        entries[position] != entry;
+        position = getNext(position)) {
       if (entries[position] == 0) {
         throw new IllegalArgumentException("no entry has hash " + hash + " and id " + id);
       }

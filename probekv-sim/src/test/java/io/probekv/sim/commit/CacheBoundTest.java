@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The version cache stays near its capacity, whichever replica has unwritten versions. */
+/** The value table stays near its capacity, whichever replica has unwritten versions. */
 class CacheBoundTest {
   private static final int CACHE_BYTES = 1 << 20;
   private static final long MAX_ALLOCATED_BYTES = CACHE_BYTES * 3 / 2;

@@ -25,7 +25,7 @@ interface EarlierValues {
    */
   Window readWindow(StoreView view, KeyRange range, boolean isReverse, int keyCount);
 
-  /** Values that were taken from the version cache. */
+  /** Values that were taken from the undo log. */
   record InMemory(NavigableMap<byte[], byte[]> values) implements EarlierValues {
     @Override
     public byte @Nullable [] findValue(StoreView view, byte[] storeKey) {

@@ -1,2 +1,2 @@
-/** A replica's keys: the version cache, loads from the store, expiry and the snapshots of scans. */
+/** A replica's keys: the value table, loads from the store, expiry and the snapshots of scans. */
 package io.probekv.core.shard.data;

@@ -130,7 +130,7 @@ public final class SnapshotPins {
 
   /**
    * Serves {@code read} if its transaction has pinned its keys here for a scan of many slots. The
-   * version cache may no longer have the snapshot. Returns false if it has not.
+   * undo log may no longer have the snapshot. Returns false if it has not.
    */
   public boolean tryReadKeys(ShardMessage.ReadSnapshot read) {
     Owner owner = owners.isEmpty() ? null : owners.get(read.txnId());
