@@ -62,6 +62,8 @@ final class FleetOptions {
   /** Gives two runs of one seed the same pauses whatever their traffic, for a comparison. */
   boolean hasFixedPauses;
 
+  long cacheBytes = 1 << 20;
+
   FleetOptions(int serverCount) {
     this.serverCount = serverCount;
   }

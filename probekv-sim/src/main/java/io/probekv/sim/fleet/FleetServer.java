@@ -34,12 +34,7 @@ final class FleetServer {
     SimNetwork network = new SimNetwork(machine.simulator);
     server =
         new SimServer(
-            network,
-            info,
-            map,
-            settings.withCacheBytes(1 << 20),
-            1,
-            new SimDisk(machine.simulator, LOG_SETTINGS));
+            network, info, map, settings, 1, new SimDisk(machine.simulator, LOG_SETTINGS));
     network.addFilter(
         envelope -> {
           boolean isLocal = envelope.to() == info.id();

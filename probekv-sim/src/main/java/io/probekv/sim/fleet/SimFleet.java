@@ -67,7 +67,7 @@ final class SimFleet {
             random.nextLong(),
             SimCluster.listMembers(options.serverCount),
             options.getShardCount());
-    NodeSettings settings = options.createNodeSettings();
+    NodeSettings settings = options.createNodeSettings().withCacheBytes(options.cacheBytes);
     Map<String, FleetServer> serversByAddress = new HashMap<>();
     for (ServerInfo info : map.servers()) {
       double slowdown =

@@ -95,11 +95,18 @@ class SlowServerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"STEAL, 0", "WRITE_STALL, 0", "SLOW_READS, 15000"})
-  void serverThatWaitsForItsOwnMachineIsEvacuated(FleetFault fault, int faultStartMs) {
-    SimFleet fleet = startFleet(3, UNIFORM_ACCOUNTS, 300);
+  @CsvSource({"STEAL, 0, 1024", "WRITE_STALL, 0, 1024", "SLOW_READS, 15000, 512"})
+  void serverThatWaitsForItsOwnMachineIsEvacuated(
+      FleetFault fault, int faultStartMs, int cacheKib) {
+    FleetOptions options = new FleetOptions(3);
+    options.maxSlowdown = 1;
+    options.cacheBytes = cacheKib << 10;
+    SimFleet fleet = new SimFleet(options, UNIFORM_ACCOUNTS, Map.of());
+    fleet.setPaymentRate(300);
     // An account can miss the cache only after it was written and evicted.
     fleet.runForMs(faultStartMs);
+    Timer misses = LatencyTimers.getCacheMissTimer(fleet.getServer(2).getLoop().getMeters());
+    assertThat(misses.count() > 0).as("whether the cache has missed").isEqualTo(faultStartMs > 0);
     List<FleetServer> targets = List.of(fleet.getServer(2));
     fault.applyTo(fleet, targets);
     fleet.runForMs(10_000);
