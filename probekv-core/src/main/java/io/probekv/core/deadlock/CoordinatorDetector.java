@@ -202,8 +202,9 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
   }
 
   private void forwardProbe(TrackedTransaction txn, ProbeAttachment header, List<WaitEdge> path) {
-    // Few calls of a large read are queued, so they must not use up the width. Its own probe has
-    // the whole width in each call. Another's may have none left, and still closes a cycle of two.
+    // Few calls of a large read are queued, so they must not end a probe. Each gets at least one
+    // path
+    // of its own probe. Another's may have none left, and still closes a cycle of two.
     boolean isLarge = txn.isLarge() && path.size() <= 1;
     if (txn.countPendingWaits()
         > (isLarge ? DetectorLimits.MAX_LARGE_WAIT_COUNT : header.width())) {
@@ -215,14 +216,12 @@ public final class CoordinatorDetector<T extends TrackedTransaction> {
       return;
     }
     probeBudget.recordSent(pathCount);
+    ProbeAttachment divided =
+        header.divideWidth(path.isEmpty() ? Math.min(pathCount, header.width()) : pathCount);
     for (PendingWait wait : waits) {
       sendToShard(
           new DetectorMessage.WaiterProbe(
-              wait.shardId,
-              txn.getTxnId(),
-              wait.waitId,
-              isLarge && path.isEmpty() ? header : header.divideWidth(pathCount),
-              path));
+              wait.shardId, txn.getTxnId(), wait.waitId, divided, path));
     }
   }
 

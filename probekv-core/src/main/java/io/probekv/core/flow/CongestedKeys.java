@@ -28,11 +28,11 @@ public final class CongestedKeys {
 
     /**
      * Whether the key is known to be used together with other congested keys. A chance conflict
-     * marks one of millions of keys too, and those must not add permits.
+     * marks one of millions of keys too, and those must add few permits.
      */
     boolean isConfirmed;
 
-    /** Whether a transaction has started on the confirmed key. Only such keys add permits. */
+    /** Whether a transaction has started on the confirmed key. */
     boolean isCounted;
   }
 
@@ -43,6 +43,9 @@ public final class CongestedKeys {
 
   /** Of the transactions without and with a congested lock, which mostly use different keys. */
   private final double[] conflictRates = {2 * MIN_CONFLICT_RATE, 2 * MIN_CONFLICT_RATE};
+
+  /** The share of recent starts on marked keys that were on unconfirmed ones. */
+  private double unconfirmedShare = 1;
 
   private int countedKeyCount;
   private long keyBytes;
@@ -71,19 +74,18 @@ public final class CongestedKeys {
     }
   }
 
-  /** Notes that a transaction starts on {@code keys}, and returns how many of them are marked. */
-  public int recordFirstLocks(List<Key> keys) {
-    int markedCount = 0;
+  /** Notes that a transaction starts on {@code keys}. */
+  public void recordFirstLocks(List<Key> keys) {
+
     for (Key key : keys) {
       Mark mark = marks.get(key);
       if (mark != null) {
         firstLockKeys.add(key);
         countedKeyCount += mark.isConfirmed && !mark.isCounted ? 1 : 0;
         mark.isCounted = mark.isConfirmed;
-        markedCount++;
+        unconfirmedShare += ((mark.isConfirmed ? 0 : 1) - unconfirmedShare) / CONFLICT_RATE_WINDOW;
       }
     }
-    return markedCount;
   }
 
   public boolean containsKey(Key key) {
@@ -94,9 +96,12 @@ public final class CongestedKeys {
     return List.copyOf(firstLockKeys);
   }
 
-  /** Returns the number of keys that add permits, and at least 1 if any key needs a permit. */
+  /**
+   * Returns the number of keys that add permits. Unconfirmed ones count by their share of starts.
+   */
   public int getCountedKeyCount() {
-    return Math.max(countedKeyCount, firstLockKeys.isEmpty() ? 0 : 1);
+    return countedKeyCount
+        + (int) Math.ceil(unconfirmedShare * (firstLockKeys.size() - countedKeyCount));
   }
 
   public void removeExpiredKeys(long nowMs) {

@@ -9,7 +9,11 @@ public final class LargePermitLimit implements PermitLimit {
   private static final double INCREASE = 0.1;
   private static final double DECREASE = 0.15;
 
+  /** After this many ends without a conflict, each adds a whole permit. */
+  private static final int MIN_CONFLICT_FREE_COUNT = 10;
+
   private double limit = 1;
+  private int conflictFreeCount;
 
   @Override
   public int getLimit(int congestedKeyCount) {
@@ -18,7 +22,11 @@ public final class LargePermitLimit implements PermitLimit {
 
   @Override
   public void adaptLimit(int conflictSample, boolean endsLease, boolean hasBacklog) {
-    limit += endsLease && hasBacklog ? INCREASE : 0;
-    limit = Math.max(1, conflictSample > 0 ? limit - DECREASE : limit);
+    if (conflictSample > 0) {
+      conflictFreeCount = 0;
+      limit = Math.max(1, limit - DECREASE);
+    } else if (endsLease && hasBacklog) {
+      limit += conflictFreeCount++ < MIN_CONFLICT_FREE_COUNT ? INCREASE : 1;
+    }
   }
 }

@@ -47,7 +47,10 @@ public final class PermitPool {
   private final PermitLimit limit;
   private final Object2ObjectLinkedOpenHashMap<TxnId, Entry> backlog =
       new Object2ObjectLinkedOpenHashMap<>();
-  private final PermitLeases permits = new PermitLeases();
+
+  /** The time of each lease's latest request. */
+  private final Map<TxnId, Long> renewedMsByHolder = new LinkedHashMap<>();
+
   private final Map<Integer, Entry> lastRequestByShard = new LinkedHashMap<>();
   private int congestedKeyCount;
   private long nextNoticeMs = Long.MIN_VALUE;
@@ -89,8 +92,8 @@ public final class PermitPool {
       limit.adaptLimit(request.conflictSample(), false, !backlog.isEmpty());
       renewLease(entry);
       entry.otherCalls().forEach(call -> sendReply(call, PermitMessage.Status.GRANTED));
-    } else if (permits.hasLease(request.txnId())) {
-      permits.chargeKeys(request);
+    } else if (renewedMsByHolder.containsKey(request.txnId())) {
+
       sendReply(entry, PermitMessage.Status.GRANTED);
     } else if (queued != null) {
       backlog.put(request.txnId(), entry);
@@ -106,22 +109,21 @@ public final class PermitPool {
       backlog.put(request.txnId(), entry);
       grantPermits(nowMs);
     }
-    if (permits.getUsedCount(nowMs) >= getLimit()) {
+    if (renewedMsByHolder.size() >= getLimit()) {
       sendFullNotices(nowMs);
     }
   }
 
   public void releasePermit(PermitMessage.ReleasePermit release, long nowMs) {
     backlog.remove(release.txnId());
-    boolean endsLease = permits.hasLease(release.txnId());
-    permits.removeLease(release.txnId());
+    boolean endsLease = renewedMsByHolder.remove(release.txnId()) != null;
     limit.adaptLimit(release.conflictSample(), endsLease, !backlog.isEmpty());
     grantPermits(nowMs);
   }
 
   public void tick(long nowMs) {
     if (!lastRequestByShard.isEmpty()) {
-      permits.removeExpiredLeases(nowMs);
+      renewedMsByHolder.values().removeIf(renewedMs -> nowMs - renewedMs >= LEASE_MS);
       lastRequestByShard.values().removeIf(e -> nowMs - e.lastSeenMs() >= CongestedKeys.TTL_MS);
       congestedKeyCount =
           lastRequestByShard.values().stream().mapToInt(e -> e.request().congestedKeyCount()).sum();
@@ -161,7 +163,7 @@ public final class PermitPool {
   }
 
   private void grantPermits(long nowMs) {
-    while (!backlog.isEmpty() && permits.getUsedCount(nowMs) < getLimit()) {
+    while (!backlog.isEmpty() && renewedMsByHolder.size() < getLimit()) {
       Entry entry = backlog.removeFirst();
       if (nowMs - entry.lastSeenMs() < LEASE_MS) {
         renewLease(entry);
@@ -171,8 +173,7 @@ public final class PermitPool {
   }
 
   private void renewLease(Entry entry) {
-    permits.renewLease(entry.request(), entry.lastSeenMs());
-    entry.otherCalls().forEach(call -> permits.chargeKeys(call.request()));
+    renewedMsByHolder.put(entry.request().txnId(), entry.lastSeenMs());
   }
 
   private long getHeadWaitMs(long nowMs) {

@@ -8,9 +8,8 @@ import java.util.Map;
  * The keys of one shard whose readers keep deadlocking by upgrading their shared locks. Only on
  * these does a reader need a permit, so a key that is mostly read is never limited.
  *
- * <p>A key is added when its weighted upgrade deadlocks exceed its reads, or by {@link
- * #recordWideWrite}. Permits then prevent the deadlocks, so it stays for as long as upgrades of any
- * outcome do.
+ * <p>A key is added when its weighted upgrade deadlocks exceed its reads. Permits then prevent the
+ * deadlocks, so it stays for as long as upgrades of any outcome do.
  */
 public final class UpgradeDeadlockKeys {
   /** An upgrade counts as this many reads. */
@@ -18,11 +17,6 @@ public final class UpgradeDeadlockKeys {
 
   private static final int START_SCORE = 8 * UPGRADE_WEIGHT;
   private static final int MAX_SCORE = 2 * START_SCORE;
-
-  /** While more than this share of the wide writes are conflicts, each adds its key. */
-  private static final double MIN_WIDE_CONFLICT_RATE = 0.02;
-
-  private static final int CONFLICT_RATE_WINDOW = 256;
 
   private static final class KeyState {
     int score;
@@ -32,7 +26,6 @@ public final class UpgradeDeadlockKeys {
 
   private final Map<Key, KeyState> statesByKey = new HashMap<>();
   private long keyBytes;
-  private double wideConflictRate;
 
   public boolean containsKey(Key key) {
     KeyState state = statesByKey.get(key);
@@ -49,32 +42,15 @@ public final class UpgradeDeadlockKeys {
 
   /** {@code isDeadlocked} tells whether another reader of {@code key} already waits to upgrade. */
   public void recordUpgrade(Key key, boolean isDeadlocked, long nowMs) {
-    addScore(key, UPGRADE_WEIGHT, isDeadlocked, nowMs);
-  }
-
-  /**
-   * Notes that a transaction with many locks requests {@code key} in order to write it. Such
-   * transactions deadlock across keys, so no single key collects enough upgrade deadlocks.
-   *
-   * @param isConflict whether another such transaction has read {@code key}, and waits to write
-   */
-  public void recordWideWrite(Key key, boolean isConflict, long nowMs) {
-    wideConflictRate += ((isConflict ? 1 : 0) - wideConflictRate) / CONFLICT_RATE_WINDOW;
-    if (wideConflictRate > MIN_WIDE_CONFLICT_RATE) {
-      addScore(key, START_SCORE, true, nowMs);
-    }
-  }
-
-  private void addScore(Key key, int score, boolean isConflict, long nowMs) {
-    if (isConflict
+    if (isDeadlocked
         && CongestedKeys.hasRoom(statesByKey.size(), keyBytes)
         && !statesByKey.containsKey(key)) {
       statesByKey.put(key, new KeyState());
       keyBytes += key.getBytes().length;
     }
     KeyState state = statesByKey.get(key);
-    if (state != null && (isConflict || state.isLimited)) {
-      state.score = Math.min(MAX_SCORE, state.score + score);
+    if (state != null && (isDeadlocked || state.isLimited)) {
+      state.score = Math.min(MAX_SCORE, state.score + UPGRADE_WEIGHT);
       state.isLimited |= state.score >= START_SCORE;
       state.lastUpgradeMs = nowMs;
     }

@@ -26,8 +26,6 @@ public class LockOwner {
     }
   }
 
-  private static final int MIN_WIDE_HOLD_COUNT = 4;
-
   private final TxnId txnId;
   private final long age;
   private final String label;
@@ -109,11 +107,6 @@ public class LockOwner {
 
   public final boolean hasHolds() {
     return holdCount > 0;
-  }
-
-  /** Returns whether it has at least {@link #MIN_WIDE_HOLD_COUNT} holds. */
-  public final boolean isWide() {
-    return holdCount >= MIN_WIDE_HOLD_COUNT;
   }
 
   public final int getWaiterCount() {

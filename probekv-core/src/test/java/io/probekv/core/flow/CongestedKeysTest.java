@@ -27,15 +27,19 @@ class CongestedKeysTest {
   }
 
   @Test
-  void chanceConflictsOnCustomersAddNoPermits() {
+  void chanceConflictsOnCustomersAddPermitsOnlyByTheirShareOfStarts() {
     wallets.forEach(key -> keys.recordThirdLock(key, true, true, 0));
     customers.forEach(key -> keys.recordThirdLock(key, true, false, 0));
 
-    keys.recordFirstLocks(wallets);
     keys.recordFirstLocks(customers);
-    customers.forEach(key -> keys.recordBacklog(key, 0));
+    assertThat(keys.getCountedKeyCount()).isEqualTo(customers.size());
 
-    assertThat(keys.getCountedKeyCount()).isEqualTo(wallets.size());
+    for (Key customer : customers) {
+      keys.recordBacklog(customer, 0);
+      keys.recordFirstLocks(wallets);
+    }
+
+    assertThat(keys.getCountedKeyCount()).isBetween(wallets.size(), 2 * wallets.size());
   }
 
   private static List<Key> createKeys(String prefix, int count) {

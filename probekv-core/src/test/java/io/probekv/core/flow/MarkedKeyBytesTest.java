@@ -32,7 +32,9 @@ final class MarkedKeyBytesTest {
       long nowMs = round * CongestedKeys.TTL_MS;
       List<Key> keys = createKeys(keyBytes, round);
       table.removeExpiredKeys(nowMs);
-      keys.forEach(key -> table.recordWideWrite(key, true, nowMs));
+      for (int deadlockCount = 0; deadlockCount < 8; deadlockCount++) {
+        keys.forEach(key -> table.recordUpgrade(key, true, nowMs));
+      }
 
       assertThat(keys.stream().filter(table::containsKey).count()).isEqualTo(expectedCount);
     }

@@ -95,7 +95,7 @@ public sealed interface ShardMessage extends PeerMessage
       @Nullable ProbeAttachment probes,
       @Since(value = ClusterVersions.THIRD, ignorable = true) boolean hasCongestedLock,
       @Since(value = ClusterVersions.THIRD, ignorable = true) boolean isLarge) {
-    public static final int MIN_LARGE_KEY_COUNT = 64;
+    public static final int MIN_LARGE_KEY_COUNT = 10;
   }
 
   /**
@@ -439,8 +439,8 @@ public sealed interface ShardMessage extends PeerMessage
 
     /**
      * Asks for a permit, or takes or renews one for a transaction that {@code isAdmitted}. The
-     * sender has {@code congestedKeyCount} congested keys, and the transaction starts on {@code
-     * requestedKeyCount} of them. A transaction that {@code isLarge} uses a pool of its own.
+     * sender has {@code congestedKeyCount} congested keys. {@code requestedKeyCount} is reserved. A
+     * transaction that {@code isLarge} uses a pool of its own.
      */
     @Tag(70)
     record RequestPermit(

@@ -92,7 +92,8 @@ public final class MixCommand implements Runnable {
 
   @Option(
       names = "--steal-share",
-      description = "The share of time for which each server pauses, 5 ms at a time on average.")
+      description =
+          "The share of time for which each server pauses, 5 ms at a time on average. It shortens --pause.")
   double stealShare;
 
   @Option(names = "--seed")

@@ -41,7 +41,12 @@ final class TransactionMix {
   @Option(names = "--large-share", description = "The share of large transactions, from 0 to 1.")
   double largeShare;
 
-  @Option(names = "--large-keys", description = "The accounts that one reads with shared locks.")
+  @Option(
+      names = "--large-exclusive",
+      description = "They read with exclusive instead of shared locks.")
+  boolean isLargeExclusive;
+
+  @Option(names = "--large-keys", description = "The accounts that one of them reads.")
   int largeKeyCount = 300;
 
   @Option(
@@ -62,7 +67,7 @@ final class TransactionMix {
   Plan drawPlan(RandomGenerator random) {
     if (random.nextDouble() < largeShare) {
       List<Key> keys = drawAccounts(random.ints(0, accountCount), largeKeyCount);
-      return new Plan("large", true, List.of(keys));
+      return new Plan("large", !isLargeExclusive, List.of(keys));
     }
     WeightedSampler accounts =
         sampler != null ? sampler : WeightedSampler.createZipf(accountCount, skew);

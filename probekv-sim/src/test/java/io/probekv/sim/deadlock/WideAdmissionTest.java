@@ -17,9 +17,6 @@ class WideAdmissionTest {
   private static final int KEY_COUNT = 24;
   private static final int READER_COUNT = 10;
 
-  /** The pool's initial limit for {@link #KEY_COUNT} congested keys. */
-  private static final int PERMIT_COUNT = 7;
-
   private final DeadlockFixture fixture = DeadlockFixture.createWithFixedLeaders(1);
 
   /** Alternates between shards 2 and 3. */
@@ -29,11 +26,11 @@ class WideAdmissionTest {
           .toList();
 
   @Test
-  void readerUsesOnePermitForThreeKeysAfterDeadlocksAcrossKeys() {
+  void onlyLargeReadersAreLimitedAfterDeadlocksAcrossKeys() {
     runCrossKeyDeadlocks();
     assertThat(countConcurrentReaders(KEY_COUNT)).isEqualTo(1);
-    assertThat(countConcurrentReaders(12)).isEqualTo(2);
-    assertThat(countConcurrentReaders(5)).isEqualTo(PERMIT_COUNT);
+    assertThat(countConcurrentReaders(12)).isEqualTo(1);
+    assertThat(countConcurrentReaders(5)).isEqualTo(READER_COUNT);
   }
 
   @Test
@@ -50,23 +47,22 @@ class WideAdmissionTest {
   }
 
   @Test
-  void stalledWideReaderLosesAllItsPermits() {
+  void stalledWideReaderDelaysOnlyOtherWideOnes() {
     runCrossKeyDeadlocks();
     beginReaders(1);
     fixture.simulator.runForMs(10);
-    assertThat(countConcurrentReaders(1)).isZero();
-    fixture.simulator.runForMs(7000);
-    assertThat(countConcurrentReaders(1)).isEqualTo(PERMIT_COUNT);
+    assertThat(countConcurrentReaders(1)).isEqualTo(READER_COUNT);
+    assertThat(countConcurrentReaders(KEY_COUNT)).isZero();
   }
 
   @Test
-  void stalledWideReaderUsesOnePermitAfterASecond() {
+  void stalledWideReaderLosesItsPermitAfterASecond() {
     runCrossKeyDeadlocks();
     beginReaders(1);
 
     fixture.simulator.runForMs(1100);
 
-    assertThat(countConcurrentReaders(1)).isEqualTo(PERMIT_COUNT - 1);
+    assertThat(countConcurrentReaders(1)).isEqualTo(READER_COUNT);
     assertThat(countConcurrentReaders(KEY_COUNT)).isEqualTo(1);
   }
 

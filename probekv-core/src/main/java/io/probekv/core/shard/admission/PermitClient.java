@@ -62,7 +62,7 @@ public final class PermitClient {
     final ShardMessage.Acquire call;
     final long createdMs;
     final Key key;
-    final int keyCount;
+
     final int poolShardId;
     final boolean isLarge;
 
@@ -72,17 +72,12 @@ public final class PermitClient {
     int conflictSample = PermitMessage.NO_SAMPLE;
 
     Requester(
-        ShardMessage.Acquire call,
-        long createdMs,
-        Key key,
-        int keyCount,
-        int poolShardId,
-        boolean isLarge) {
+        ShardMessage.Acquire call, long createdMs, Key key, int poolShardId, boolean isLarge) {
       this.isLarge = isLarge;
       this.call = call;
       this.createdMs = createdMs;
       this.key = key;
-      this.keyCount = keyCount;
+
       this.sinceMs = createdMs;
       this.poolShardId = poolShardId;
     }
@@ -155,10 +150,10 @@ public final class PermitClient {
     if (admitted.containsKey(call.txnId()) || deferred.containsKey(call.txnId())) {
       return false;
     }
-    int keyCount = congestedKeys.recordFirstLocks(call.keys());
+    congestedKeys.recordFirstLocks(call.keys());
     // All calls of a reader may need a permit. They use one pool, so that none waits for a second.
     int poolShardId = findPoolShardId(call.mode() == LockMode.SHARED ? 1 : getPoolCount());
-    Requester requester = new Requester(call, createdMs, key, keyCount, poolShardId, false);
+    Requester requester = new Requester(call, createdMs, key, poolShardId, false);
     if (mayPresumePermit && presumesFreePermit()) {
       takePermit(requester);
       return false;
@@ -179,13 +174,16 @@ public final class PermitClient {
       return false;
     }
     Requester requester =
-        new Requester(call, createdMs, call.keys().get(0), 1, findPoolShardId(1), true);
+        new Requester(call, createdMs, call.keys().get(0), findPoolShardId(1), true);
     deferred.put(call.txnId(), requester);
     sendRequest(requester);
     return true;
   }
 
-  /** Notes that the large {@code txnId} needs a key of another, which waits for a lock itself. */
+  /**
+   * Notes that the large {@code txnId} writes a key that another has read, which waits to write
+   * too.
+   */
   void recordLargeConflict(TxnId txnId) {
     largeLimitedUntilMs = loop.getMonotonicMs() + CongestedKeys.TTL_MS;
     Requester requester = admitted.get(txnId);
@@ -317,7 +315,7 @@ public final class PermitClient {
         requester.call.options().age(),
         requester.call.options().remainingMs(),
         congestedKeys.getCountedKeyCount(),
-        requester.keyCount,
+        0,
         isAdmitted,
         requester.takeConflictSample(),
         requester.isLarge);

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** Transactions that read 120 keys of 12 shards with shared locks, and then write them. */
 @SuppressWarnings("FutureReturnValueIgnored") // ScriptedTransaction records every reply.
-class LargeTransactionTest {
+class LargeAdmissionTest {
   private static final int SHARD_COUNT = 12;
 
   private final DeadlockFixture fixture =
@@ -75,12 +75,17 @@ class LargeTransactionTest {
   }
 
   @Test
-  void stalledLargeTransactionLosesItsPermitAfterASecond() {
+  void limitRisesQuicklyWhileLargeTransactionsDoNotConflict() {
     runDeadlock();
-    fixture.awaitGrant(fixture.beginTransaction().lockShared(keys));
+    long startMs = fixture.simulator.getNowMs();
+    List<ScriptedTransaction> readers = beginTransactions(120);
+    for (ScriptedTransaction reader : readers) {
+      ScriptedTransaction.runOnGrant(
+          reader.lockShared(keys), () -> fixture.simulator.scheduleMs(50, reader::rollBack));
+    }
 
-    assertThat(fixture.awaitFirstGrant(List.of(fixture.beginTransaction().lockShared(keys))))
-        .isBetween(900.0, 1100.0);
+    assertThat(fixture.awaitErrorCodes(readers)).containsOnlyNulls();
+    assertThat(fixture.simulator.getNowMs() - startMs).isLessThan(1200);
   }
 
   private void runDeadlock() {
