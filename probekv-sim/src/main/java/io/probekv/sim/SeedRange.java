@@ -23,6 +23,7 @@ public enum SeedRange {
   RAFT_POWER_LOSS(10_000, "raft: from 10000", "All servers lose power at once"),
   RAFT_IDENTITY_FAULTS(20_000, "raft: from 20000", "Duplicate processes"),
   RAFT_QUORUM_LOSS(20_001, "raft: from 20000, 1 modulo 4", "A quorum loses its disks"),
+  RAFT_QUIESCENCE(500_000, "raft: 500000 to 999999 modulo 10^6", "Faults while groups are idle"),
   RAFT_LOST_ACKNOWLEDGEMENTS(1_000_000, "raft: from 10^6", "An old disk beside an unsynced leader");
 
   private final long firstSeed;
@@ -55,6 +56,7 @@ public enum SeedRange {
       case ACCEPTED_LOSS, INTERRUPTED_LOSS -> seed >= firstSeed && seed < EARLY_RELEASE.firstSeed;
       case EARLY_RELEASE -> seed >= firstSeed || seed <= -firstSeed;
       case RAFT_POWER_LOSS, RAFT_IDENTITY_FAULTS, RAFT_LOST_ACKNOWLEDGEMENTS -> seed >= firstSeed;
+      case RAFT_QUIESCENCE -> seed > 0 && quarterStart >= firstSeed;
       case RAFT_QUORUM_LOSS -> seed >= firstSeed && seed % 4 == 1;
     };
   }

@@ -37,6 +37,14 @@ public interface ClusterView {
     return ClusterVersions.THIRD;
   }
 
+  /**
+   * Returns how many replicas a loop needs before its leaders become quiescent. With fewer, their
+   * own heartbeats cost next to nothing, and report each follower's condition sooner.
+   */
+  default int getMinQuiescentReplicaCount() {
+    return 64;
+  }
+
   /** Returns null if the map lacks {@code groupId}. */
   default @Nullable EmptyGroup createEmptyGroup(int groupId) {
     return null;

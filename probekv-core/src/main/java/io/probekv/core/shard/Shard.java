@@ -43,6 +43,7 @@ public final class Shard implements StateMachine {
    */
   private static final long PREPARE_CHARGE_DELAY_MICROS = 5_000_000;
 
+  final ShardActivity activity;
   private final int id;
   private final ShardEnvironment environment;
   private final SnapshotPins pins;
@@ -69,7 +70,9 @@ public final class Shard implements StateMachine {
       SnapshotPins pins,
       ShardState state,
       ReplicatedLog log,
+      ShardActivity activity,
       Runnable onClosed) {
+    this.activity = activity;
     this.id = id;
     this.environment = environment;
     this.pins = pins;
@@ -120,6 +123,7 @@ public final class Shard implements StateMachine {
    * repeating is safe.
    */
   public void requestSplit(int splitSlot, int childShardId) {
+    activity.recordRequest();
     if (leader != null) {
       leader.getSplitter().requestSplit(new ShardCommand.Split(splitSlot, childShardId));
     }
@@ -175,6 +179,7 @@ public final class Shard implements StateMachine {
 
   @Override
   public void applyCommand(long index, byte[] command) {
+    activity.recordChange();
     CommandLog.Proposal proposal = leader == null ? null : leader.getLog().takeProposal(index);
     List<ShardCommand> commands =
         proposal == null ? decodeCommands(command) : proposal.getCommands();
@@ -231,6 +236,7 @@ public final class Shard implements StateMachine {
 
   @Override
   public void onLeadershipGained() {
+    activity.recordChange();
     environment.clock.observeTimestamp(state.getMaxReadTimestamp());
     recordRejoin();
     state.setLeading(true);
@@ -317,6 +323,7 @@ public final class Shard implements StateMachine {
   }
 
   void handleMessage(int senderId, ShardMessage message) {
+    activity.recordRequest();
     deferredMessages.deliverIfTransferEnded();
     boolean shouldDefer = leader == null ? log.isTransferring() : leader.shouldDefer(message);
     if (!shouldDefer || !deferredMessages.tryDefer(senderId, message)) {
@@ -359,7 +366,13 @@ public final class Shard implements StateMachine {
     }
   }
 
-  void tick(long periodMs) {
+  /** {@code tickTimeMs} counts the loop's ticks, of which an idle shard gets only some. */
+  void tick(long tickTimeMs) {
+    if (state.getTransactions().getPreparedCount() > 0
+        || (leader != null && !leader.getLocks().getRegistry().getTransactions().isEmpty())) {
+      activity.recordChange();
+    }
+    long periodMs = activity.recordTick(tickTimeMs);
     state.getTransactions().detachWaitingPrepares();
     fenceCharge.setBytes(state.getTransactions().estimateFenceBytes());
     long chargedBefore = environment.clock.getPhysicalMicros() - PREPARE_CHARGE_DELAY_MICROS;

@@ -8,6 +8,7 @@ import io.probekv.core.replication.StateMachine;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
+import io.probekv.core.runtime.TickSchedule;
 import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.KeyPrefetcher;
 import io.probekv.core.shard.data.ValueTable;
@@ -31,6 +32,7 @@ import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.FeedMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -39,11 +41,15 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The shard replicas of one loop: opens them, delivers their messages and drives their timers. */
 public final class ShardHost {
-  private static final long TICK_MS = 25;
+  static final long TICK_MS = 25;
+
+  /** With at most this many idle shards, each still gets every tick. */
+  private static final int IDLE_SHARDS_PER_TICK = 32;
 
   private final ShardEnvironment environment;
   private final ValueTable cache;
@@ -51,6 +57,8 @@ public final class ShardHost {
   private final ContentionSampler contention;
   private final KeyPrefetcher prefetcher;
   private final Int2ObjectLinkedOpenHashMap<Shard> shards = new Int2ObjectLinkedOpenHashMap<>();
+  private final TickSchedule tickSchedule = new TickSchedule();
+  private long tickCount;
 
   public ShardHost(
       Loop loop,
@@ -91,8 +99,18 @@ public final class ShardHost {
   public StateMachine openShard(int shardId, ReplicatedLog log) {
     Shard shard =
         new Shard(
-            shardId, environment, pins, loadState(shardId), log, () -> shards.remove(shardId));
+            shardId,
+            environment,
+            pins,
+            loadState(shardId),
+            log,
+            new ShardActivity(shardId, tickSchedule, tickCount * TICK_MS),
+            () -> {
+              shards.remove(shardId);
+              tickSchedule.removeGroup(shardId);
+            });
     shards.put(shardId, shard);
+    tickSchedule.addGroup(shardId);
     return shard;
   }
 
@@ -179,7 +197,7 @@ public final class ShardHost {
 
   /** Grants or refuses {@code request} without a wait for any lock. */
   public void tryLock(TxnRequest.TryLock request, Consumer<Reply> onReply) {
-    Shard shard = shards.get(request.shardId());
+    Shard shard = useShard(request.shardId());
     ShardLeader leader = shard == null ? null : shard.getLeader();
     if (leader == null) {
       onReply.accept(DirectLocker.REFUSED);
@@ -190,7 +208,7 @@ public final class ShardHost {
 
   /** Answers {@code request} once, possibly inside this call. */
   public void handleFeedRequest(int shardId, FeedRequest request, Consumer<Reply> onReply) {
-    Shard shard = shards.get(shardId);
+    Shard shard = useShard(shardId);
     ShardLeader leader = shard == null ? null : shard.getLeader();
     if (leader != null) {
       leader.getFeed().handleRequest(request, onReply);
@@ -211,24 +229,42 @@ public final class ShardHost {
     }
   }
 
+  private @Nullable Shard useShard(int shardId) {
+    Shard shard = shards.get(shardId);
+    if (shard != null) {
+      shard.activity.recordRequest();
+    }
+    return shard;
+  }
+
   private void tick() {
     environment.loop.schedule(TICK_MS, this::tick);
     environment.clockHistory.recordSample();
     environment.readBudget.refill();
     environment.setReplicaCount(shards.size());
     pins.checkOwners();
+    tickCount++;
+    List<Shard> dueShards = listDueShards();
     contention.sampleLocks(
-        shards.values().stream()
+        dueShards.stream()
             .map(Shard::getLeader)
             .filter(Objects::nonNull)
             .map(ShardLeader::getLocks)
             .toList());
-    shards.values().forEach(shard -> shard.tick(TICK_MS));
+    dueShards.forEach(shard -> shard.tick(tickCount * TICK_MS));
     environment.pairLimit.limitWaiters(environment.loop.getMonotonicMs());
     long feedBytes =
         FeedLog.computeMaxBytes(
             environment.keyLoader.getStore().getFreeDiskBytes(),
             shards.size() * environment.loop.getLoopCount());
-    shards.values().forEach(shard -> shard.trimHistory(feedBytes));
+    dueShards.forEach(shard -> shard.trimHistory(feedBytes));
+  }
+
+  private List<Shard> listDueShards() {
+    return IntStream.concat(
+            Arrays.stream(tickSchedule.listActiveIds()),
+            Arrays.stream(tickSchedule.takeIdleIds(IDLE_SHARDS_PER_TICK)))
+        .mapToObj(shards::get)
+        .toList();
   }
 }

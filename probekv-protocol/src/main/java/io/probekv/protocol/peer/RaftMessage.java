@@ -338,6 +338,26 @@ public sealed interface RaftMessage extends PeerMessage {
   @Since(ClusterVersions.SECOND)
   record RangeOccupied(int groupId, long term, LogPosition lastPosition) implements RaftMessage {}
 
+  /**
+   * Offers to replace the heartbeats of a leader without requests by the {@link LoopHeartbeat}s of
+   * {@code loopId}. Its last entry, which is of its own term, is at {@code lastPosition}.
+   */
+  @Tag(30)
+  @Since(ClusterVersions.THIRD)
+  record Quiesce(int groupId, LogPosition lastPosition, @Fixed long loopId)
+      implements RaftMessage {}
+
+  /** Accepts a {@link Quiesce}. The heartbeats of {@code loopId} replace the follower's replies. */
+  @Tag(31)
+  @Since(ClusterVersions.THIRD)
+  record QuiesceAccepted(int groupId, LogPosition lastPosition, @Fixed long loopId)
+      implements RaftMessage {}
+
+  /** The sender's loop {@code loopId} runs. {@code groupId} only selects the receiving loop. */
+  @Tag(32)
+  @Since(ClusterVersions.THIRD)
+  record LoopHeartbeat(int groupId, @Fixed long loopId) implements RaftMessage {}
+
   /** Refuses a message, because the receiver's server has the incarnation {@code current}. */
   @Tag(14)
   record Fenced(int groupId, Incarnation current) implements RaftMessage {}

@@ -17,6 +17,9 @@ final class ThreadedLogDriver implements LogDriver, AutoCloseable {
   /** With the thread's idle cycle of 200 ms, the saved sequence is less than a second old. */
   private static final long SEQUENCE_SAVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
+  /** Reclaiming visits every group, and may wake every loop, so it does not follow each sync. */
+  private static final long RECLAIM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final SharedLog log;
   private final DiskSpace diskSpace;
   private final long minSyncIntervalNanos;
@@ -26,6 +29,7 @@ final class ThreadedLogDriver implements LogDriver, AutoCloseable {
   private long lastSyncNanos = System.nanoTime();
   private long lastSpaceCheckNanos = lastSyncNanos;
   private long lastSequenceSaveNanos = lastSyncNanos;
+  private long lastReclaimNanos = lastSyncNanos;
   private volatile long sizeBytes;
   private volatile boolean writeBlocked;
   private boolean isClosing;
@@ -83,7 +87,11 @@ final class ThreadedLogDriver implements LogDriver, AutoCloseable {
       diskSpace.refreshFreeBytes();
       sizeBytes = log.getSizeBytes();
     }
-    log.reclaimSpace(writeBlocked || diskSpace.isLow());
+    boolean isSpaceLow = writeBlocked || diskSpace.isLow();
+    if (isSpaceLow || System.nanoTime() - lastReclaimNanos >= RECLAIM_INTERVAL_NANOS) {
+      lastReclaimNanos = System.nanoTime();
+      log.reclaimSpace(isSpaceLow);
+    }
     return log.hasBatches() && !writeBlocked;
   }
 

@@ -43,6 +43,7 @@ final class RaftCluster {
   final Map<Integer, ShardInfo> resumedGroups = new TreeMap<>();
 
   long epochNumber;
+  int minQuiescentReplicaCount = Integer.MAX_VALUE;
   int clusterVersion = ClusterVersions.THIRD;
 
   RaftCluster(Simulator simulator, int serverCount, long retainedLogBytes) {

@@ -81,6 +81,11 @@ final class RaftServer implements ClusterView, ReplicaListener {
   }
 
   @Override
+  public int getMinQuiescentReplicaCount() {
+    return cluster.minQuiescentReplicaCount;
+  }
+
+  @Override
   public List<Integer> listKnownServers() {
     return cluster.servers.stream().map(server -> server.id).toList();
   }
@@ -223,6 +228,10 @@ final class RaftServer implements ClusterView, ReplicaListener {
 
   @Nullable ReplicaStatus findStatus(int groupId) {
     return hosts.isEmpty() ? null : getHost(groupId).findStatus(groupId);
+  }
+
+  int countQuiescentReplicas() {
+    return hosts.stream().mapToInt(ReplicaHost::getQuiescentCount).sum();
   }
 
   ReplicaHost getHost() {

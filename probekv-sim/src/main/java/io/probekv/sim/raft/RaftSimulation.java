@@ -53,6 +53,7 @@ final class RaftSimulation {
     this.simulator = simulator;
     long seed = simulator.getSeed();
     cluster = new RaftCluster(simulator, 3 + (int) (seed % 3), (16L << 10) << (seed % 4));
+    cluster.minQuiescentReplicaCount = isQuiescent() ? 0 : Integer.MAX_VALUE;
     random = simulator.getRandom();
     cluster.servers.forEach(this::restartWhenReplaced);
   }
@@ -83,6 +84,9 @@ final class RaftSimulation {
           reconfigureGroup(server, slot);
         }
       }
+      if (isQuiescent() && simulator.drawBoolean(0.02)) {
+        injectFaultWhileIdle(faults, coverage);
+      }
       if (simulator.drawBoolean(faultProbability)) {
         simulator.drawElement(faults).accept(simulator.drawElement(cluster.servers));
       }
@@ -103,6 +107,20 @@ final class RaftSimulation {
     coverage.addCount("duplicate processes", duplicateCount);
     coverage.addCount("lost quorums", lostGroupId != 0 ? 1 : 0);
     return cluster.model.getCommitCount();
+  }
+
+  private boolean isQuiescent() {
+    return SeedRange.RAFT_QUIESCENCE.containsSeed(simulator.getSeed());
+  }
+
+  /** The groups must elect leaders again without any request that would wake them. */
+  private void injectFaultWhileIdle(List<Consumer<RaftServer>> faults, Coverage coverage) {
+    simulator.runForMs(random.nextLong(2000, 4000));
+    coverage.addCount(
+        "quiescent replicas",
+        cluster.servers.stream().mapToInt(RaftServer::countQuiescentReplicas).sum());
+    simulator.drawElement(faults).accept(simulator.drawElement(cluster.servers));
+    simulator.runForMs(random.nextLong(5000));
   }
 
   /** Each run uses a random subset, so that some runs concentrate on a few kinds of fault. */

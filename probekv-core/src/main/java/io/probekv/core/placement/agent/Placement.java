@@ -51,6 +51,7 @@ public final class Placement implements ClusterView, ReplicaListener {
   private @Nullable ReplicaHost replicas;
   private @Nullable ReplicaAgent agent;
   private Set<Integer> unfitServerIds = Set.of();
+  private int unscannedTickCount;
   private boolean isStartupPending = true;
   private boolean isScanScheduled;
 
@@ -275,7 +276,10 @@ public final class Placement implements ClusterView, ReplicaListener {
     if (agent != null) {
       agent.createMissingReplicas();
     }
-    scanReplicas();
+    if (++unscannedTickCount >= getScanIntervalTicks()) {
+      unscannedTickCount = 0;
+      scanReplicas();
+    }
     if (isStartupPending) {
       reportProgress(monitor.measureProgress(map));
     }
@@ -283,6 +287,13 @@ public final class Placement implements ClusterView, ReplicaListener {
       getServer().tick(isDiskFull.getAsBoolean());
       publishServerState(getServer().getClient());
     }
+  }
+
+  /**
+   * A scan visits every replica, so thousands of quiescent ones make it rarer, down to 1 a second.
+   */
+  private int getScanIntervalTicks() {
+    return replicas == null ? 1 : Math.min(4, 1 + replicas.getQuiescentCount() / 1000);
   }
 
   private void reportProgress(CatchUpMonitor.Progress progress) {

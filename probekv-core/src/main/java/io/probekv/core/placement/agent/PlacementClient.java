@@ -82,7 +82,8 @@ final class PlacementClient {
   void setLoopReport(int loopIndex, LoopReport report) {
     LoopReport previousReport = loopReports.set(loopIndex, report);
     isReportRequested |= report.isSaturated() != previousReport.isSaturated();
-    List<ShardInfo> previous = previousReport.ledGroups().stream().map(GroupReport::group).toList();
+    Set<ShardInfo> previous =
+        previousReport.ledGroups().stream().map(GroupReport::group).collect(Collectors.toSet());
     isReportRequested |=
         report.ledGroups().stream().anyMatch(led -> !previous.contains(led.group()));
   }

@@ -32,6 +32,7 @@ public final class LoadModel {
     final double[] totalWeights;
 
     final List<ShardInfo> shards = new ArrayList<>();
+    final List<ShardInfo> dominantShards = new ArrayList<>();
 
     ServerLoad(int loopCount) {
       replicaWeights = new double[loopCount];
@@ -74,6 +75,9 @@ public final class LoadModel {
       addShard(shard, 1);
       for (int serverId : actions.getPlannedReplicas(shard)) {
         getServer(serverId).shards.add(shard);
+        if (isDominant(shard)) {
+          getServer(serverId).dominantShards.add(shard);
+        }
       }
     }
     medianLoad =
@@ -125,11 +129,10 @@ public final class LoadModel {
 
   /** Returns whether the loop of {@code shard} on {@code serverId} leads any dominant shard. */
   boolean leadsDominantShard(int serverId, ShardInfo shard) {
-    return getShards(serverId).stream()
+    return getServer(serverId).dominantShards.stream()
         .anyMatch(
             other ->
-                isDominant(other)
-                    && actions.getPlannedLeader(other) == serverId
+                actions.getPlannedLeader(other) == serverId
                     && (other.id() - shard.id()) % reports.getLoopCount(serverId) == 0);
   }
 

@@ -5,8 +5,10 @@ import io.probekv.core.replication.CopyEditor;
 import io.probekv.core.replication.ReplicaListener;
 import io.probekv.core.replication.StateMachineFactory;
 import io.probekv.core.runtime.Loop;
+import io.probekv.core.runtime.TickSchedule;
 import io.probekv.core.storage.LogStore;
 import io.probekv.core.storage.Store;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -26,6 +28,8 @@ public final class HostContext {
   public final ReplicaListener listener;
   public final RoundTripBaselines roundTripBaselines = new RoundTripBaselines();
   public final FollowerRanking followerRanking = new FollowerRanking();
+  public final TickSchedule tickSchedule = new TickSchedule();
+  public final PeerLoops peerLoops = new PeerLoops(this);
   public boolean logsElections = true;
 
   private BooleanSupplier allowsDeferredFollowers = () -> true;
@@ -79,6 +83,19 @@ public final class HostContext {
     return contactAgeMs > Timeouts.HEARTBEAT_MS
         && contactAgeMs < Timeouts.SLOW_MESSAGE_MS
         && loop.isReceivingSlowMessage(peerId);
+  }
+
+  /** Returns whether this loop's replicas may be quiescent. */
+  public boolean allowsQuiescence() {
+    return !isHandingOver
+        && cluster.getClusterVersion() >= ClusterVersions.THIRD
+        && !logStore.isDiskFull();
+  }
+
+  /** Returns whether this loop's leaders should become quiescent. */
+  public boolean offersQuiescence() {
+    return tickSchedule.getGroupCount() >= cluster.getMinQuiescentReplicaCount()
+        && allowsQuiescence();
   }
 
   /** Returns a positive random identifier. */

@@ -9,6 +9,7 @@ import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.format.HardState;
 import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.core.replication.raft.Elector;
+import io.probekv.core.replication.raft.FollowerQuiescence;
 import io.probekv.core.replication.raft.LeaderState;
 import io.probekv.core.replication.recovery.Recovery;
 import io.probekv.core.replication.recovery.RecoveryResponder;
@@ -79,6 +80,7 @@ final class Replica
   private final CatchUpStreams catchUpStreams;
   private final LogReceiver receiver;
   private final Elector elector;
+  private final FollowerQuiescence quiescence;
   private final RecoveryResponder responder;
   private final ForkStarter forkStarter;
   private @Nullable Recovery recovery;
@@ -110,6 +112,7 @@ final class Replica
     catchUpStreams = new CatchUpStreams(streamSource);
     receiver = new LogReceiver(state, appliedState, health, catchUpStreams, this::isCurrentStream);
     elector = new Elector(state, appliedState, health, this);
+    quiescence = new FollowerQuiescence(state, appliedState, health, elector);
     responder = new RecoveryResponder(state, appliedState, this::commitIncarnation);
   }
 
@@ -213,7 +216,9 @@ final class Replica
       appliedState.tick();
       return;
     }
-    if (leader == null) {
+    if (leader == null ? quiescence.checkIdle() : leader.checkIdle()) {
+      context.tickSchedule.deactivateGroup(groupId);
+    } else if (leader == null) {
       if (context.isHeartbeatTick()
           && context.isDelayedBySlowMessage(
               leaderTracker.getLeaderId(), leaderTracker.getContactAgeMs())) {
@@ -235,7 +240,23 @@ final class Replica
     appliedState.tick();
   }
 
+  /** Replaces {@link #tick} while the replica is quiescent, at longer intervals. */
+  void tickWhileIdle() {
+    log.tick();
+    appliedState.tick();
+    if (leader != null) {
+      leader.tickWhileIdle();
+    } else if (!quiescence.checkIdle()) {
+      context.tickSchedule.activateGroup(groupId);
+    }
+  }
+
   void handleMessage(int from, RaftMessage message) {
+    if (leader != null) {
+      leader.observeMessage(from, message);
+    } else {
+      quiescence.observeMessage(message);
+    }
     if (message instanceof RaftMessage.ToMember request) {
       long term = LossEpochs.getSenderTerm(request);
       reportedMembershipVersion =
@@ -291,6 +312,8 @@ final class Replica
       recovery.handleReply(from, reply);
     } else if (message instanceof RaftMessage.CatchUpRequest request && leader == null) {
       catchUpStreams.handleCatchUpRequest(from, request);
+    } else if (message instanceof RaftMessage.Quiesce offer) {
+      quiescence.handleOffer(from, offer);
     } else if (message instanceof RaftMessage.TimeoutNow request
         && request.term() == hardStateStore.getTerm()
         // A delayed request may have timed out. Otherwise the leader repeats it.
@@ -434,6 +457,7 @@ final class Replica
     leader = null;
     leaderTracker.setLeaderId(0);
     elector.stopCampaign();
+    quiescence.end();
     if (ended != null) {
       ended.close();
     }

@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaHost {
   private static final int GAUGE_INTERVAL_MS = 1000;
 
+  /** Quiescent replicas share these ticks, for their checkpoints and the release of their logs. */
+  private static final int IDLE_TICKS_PER_HEARTBEAT = 256;
+
   private final HostContext context;
   private final LocalReplicas localReplicas;
   final ReplicaTable table;
@@ -98,13 +101,19 @@ public final class ReplicaHost {
   private void tick() {
     context.advanceTick();
     context.loop.schedule(Timeouts.TICK_MS, this::tick);
-    for (int groupId : table.listGroupIds()) {
+    context.peerLoops.tick();
+    for (int groupId : context.tickSchedule.listActiveIds()) {
       Replica replica = table.findReplica(groupId);
       if (replica != null) {
         replica.tick();
         if (replica.isQuarantined()) {
           table.finishQuarantine(replica);
         }
+      }
+    }
+    if (context.isHeartbeatTick()) {
+      for (int groupId : context.tickSchedule.takeIdleIds(IDLE_TICKS_PER_HEARTBEAT)) {
+        Objects.requireNonNull(table.findReplica(groupId)).tickWhileIdle();
       }
     }
     lossResumer.tick();
@@ -144,7 +153,11 @@ public final class ReplicaHost {
   }
 
   public void handleMessage(int from, RaftMessage message) {
-    table.handleMessage(from, message);
+    if (message instanceof RaftMessage.LoopHeartbeat heartbeat) {
+      context.peerLoops.recordHeartbeat(heartbeat.loopId());
+    } else {
+      table.handleMessage(from, message);
+    }
   }
 
   public boolean addLearner(int groupId, int serverId) {
@@ -260,6 +273,10 @@ public final class ReplicaHost {
 
   public List<LocalLog> listLogs() {
     return table.getReplicas().stream().map(LocalLog::new).toList();
+  }
+
+  public int getQuiescentCount() {
+    return context.tickSchedule.getIdleCount();
   }
 
   public int getLeadershipCount() {

@@ -63,11 +63,6 @@ final class ReplicaTable {
     return replicas.values();
   }
 
-  /** Returns a copy, so that the caller may add and remove replicas while it iterates. */
-  int[] listGroupIds() {
-    return replicas.keySet().toIntArray();
-  }
-
   void openStoredReplicas() {
     Map<Integer, LogStore.RecoveredLog> storedLogs =
         new TreeMap<>(context.logStore.takeRecoveredLogs());
@@ -149,6 +144,7 @@ final class ReplicaTable {
       ReplicaRecord record, HardState hardState, LogStore.@Nullable RecoveredLog storedLog) {
     Replica replica = new Replica(context, record, hardState, forkStarter);
     replicas.put(record.groupId(), replica);
+    context.tickSchedule.addGroup(record.groupId());
     if (tombstones.containsKey(record.groupId())) {
       // Only the state machine knows which ranges to delete.
       replica.appliedState.openStateMachine();
@@ -355,6 +351,7 @@ final class ReplicaTable {
                 new ReplicaRecord.RetainedCopy(0, copy.timestamp(), copy.splits()));
     HardState hardState = createHardState(groupId).withLostData();
     replicas.remove(groupId);
+    context.tickSchedule.removeGroup(groupId);
     busyGroups.add(groupId);
     replica.close();
     context.store.write(record::writeTo, () -> {});
@@ -395,6 +392,7 @@ final class ReplicaTable {
   private void deleteReplica(Replica replica) {
     int groupId = replica.groupId;
     replicas.remove(groupId);
+    context.tickSchedule.removeGroup(groupId);
     busyGroups.add(groupId);
     replica.close();
     if (tombstones.containsKey(groupId)) {

@@ -112,6 +112,12 @@ public final class Elector {
     restartTimer();
   }
 
+  void recordEarlierLeaderContact(long ageMs) {
+    recordLeaderContact();
+    leaderTracker.setContactAgeMs(ageMs);
+    deadlineMs -= ageMs;
+  }
+
   public void postponeTimeout() {
     if (phase == Phase.IDLE) {
       restartTimer();

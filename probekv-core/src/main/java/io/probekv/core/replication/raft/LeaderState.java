@@ -116,6 +116,45 @@ public final class LeaderState implements Applier.Proposer {
     }
   }
 
+  /** Precedes every tick. Returns whether the leader needs no further ones. */
+  public boolean checkIdle() {
+    return replicator.quiescence.isDue() && isSettled() && replicator.quiescence.tryQuiesce();
+  }
+
+  /** Replaces {@link #tick} while the leader is idle. */
+  public void tickWhileIdle() {
+    if (isSettled()) {
+      replicator.quiescence.probeUnresponsiveFollowers();
+    } else {
+      replicator.quiescence.recordActivity();
+    }
+  }
+
+  private boolean isSettled() {
+    return applier.isServing()
+        && applier.getAppliedIndex() == log.getLastIndex()
+        && transferTarget == null
+        && confirmations.isEmpty()
+        && log.getMembership().learners().isEmpty()
+        && !log.getMembership().isJoint()
+        && !health.shouldAvoidLeading()
+        && !mustStepDown();
+  }
+
+  /** Precedes the handling of every message. Only a follower's replies keep it quiescent. */
+  public void observeMessage(int from, RaftMessage message) {
+    if (message instanceof RaftMessage.QuiesceAccepted acceptance) {
+      LogSender sender = replicator.findSender(from);
+      if (sender != null) {
+        replicator.quiescence.handleAcceptance(sender, acceptance);
+      }
+    } else if (message instanceof RaftMessage.AppendAccepted) {
+      context.tickSchedule.activateGroup(groupId);
+    } else {
+      replicator.quiescence.recordActivity();
+    }
+  }
+
   @Override
   public long getIndexOnAllMembers() {
     return replicator
@@ -250,6 +289,7 @@ public final class LeaderState implements Applier.Proposer {
     }
     leaderTracker.restartTransferTimer();
     leaderTracker.setTransferTargetId(transferTarget.peerId);
+    replicator.quiescence.recordActivity();
     context.setLastTransferTargetId(transferTarget.peerId);
     applier
         .getStateMachine()

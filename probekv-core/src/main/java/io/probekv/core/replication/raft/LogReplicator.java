@@ -23,6 +23,7 @@ final class LogReplicator {
   private final long firstIndex;
   private final List<LogSender> senders = new ArrayList<>();
   private final AppendScheduler scheduler;
+  final LeaderQuiescence quiescence;
 
   LogReplicator(ReplicaState state, StreamSource source) {
     context = state.context();
@@ -31,6 +32,7 @@ final class LogReplicator {
     this.source = source;
     firstIndex = log.getLastIndex() + 1;
     scheduler = new AppendScheduler(state, senders);
+    quiescence = new LeaderQuiescence(state, senders);
     for (int memberId : log.getMembership().getMembers()) {
       if (memberId != context.serverId) {
         addSender(memberId);
@@ -76,6 +78,7 @@ final class LogReplicator {
   }
 
   long appendEntry(int type, byte[] payload) {
+    quiescence.recordActivity();
     log.appendEntries(
         log.getLastIndex() + 1, List.of(new LogEntry(hardStateStore.getTerm(), type, payload)));
     scheduler.sendEntry(payload.length);
@@ -87,6 +90,7 @@ final class LogReplicator {
   }
 
   void sendConfirmation(long sequence) {
+    quiescence.recordActivity();
     scheduler.sendConfirmation(sequence);
   }
 

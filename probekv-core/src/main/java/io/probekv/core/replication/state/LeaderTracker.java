@@ -77,6 +77,10 @@ public final class LeaderTracker {
     return context.getNowMs() - contactAtMs;
   }
 
+  public void setContactAgeMs(long ageMs) {
+    contactAtMs = context.getNowMs() - ageMs;
+  }
+
   /** Sets the server to which this leader transfers, or 0. A change of leader resets it. */
   public void setTransferTargetId(int serverId) {
     transferTargetId = serverId;

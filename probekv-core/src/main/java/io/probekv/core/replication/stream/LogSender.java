@@ -1,6 +1,7 @@
 package io.probekv.core.replication.stream;
 
 import io.probekv.core.replication.context.HostContext;
+import io.probekv.core.replication.context.PeerLoops.PeerLoop;
 import io.probekv.core.replication.context.Timeouts;
 import io.probekv.core.replication.state.HardStateStore;
 import io.probekv.core.replication.state.IncarnationFencing;
@@ -90,6 +91,7 @@ public final class LogSender {
   private boolean isClosed;
   private @Nullable SnapshotSender snapshot;
   private @Nullable LogPin logPin;
+  private @Nullable PeerLoop peerLoop;
 
   public LogSender(StreamSource source, int peerId, long catchUpId) {
     context = source.state.context();
@@ -124,11 +126,34 @@ public final class LogSender {
   }
 
   public long getLastReplyAtMs() {
-    return lastReplyAtMs;
+    return peerLoop == null ? lastReplyAtMs : Math.max(lastReplyAtMs, peerLoop.getHeardAtMs());
   }
 
   long getReplyAgeMs() {
-    return context.getNowMs() - lastReplyAtMs;
+    return context.getNowMs() - getLastReplyAtMs();
+  }
+
+  public boolean isUnresponsive() {
+    return snapshot == null && getReplyAgeMs() > Timeouts.UNRESPONSIVE_MS;
+  }
+
+  /** Takes the heartbeats of the peer's loop {@code loopId} for replies. */
+  public void subscribeToPeerLoop(long loopId) {
+    unsubscribeFromPeerLoop();
+    peerLoop = context.peerLoops.subscribe(groupId, peerId, loopId);
+  }
+
+  public void unsubscribeFromPeerLoop() {
+    if (peerLoop != null) {
+      lastReplyAtMs = getLastReplyAtMs();
+      lastDeliveredReplyAtMs = Math.max(lastDeliveredReplyAtMs, peerLoop.getHeardAtMs());
+      context.peerLoops.unsubscribe(groupId, peerLoop);
+      peerLoop = null;
+    }
+  }
+
+  public boolean hasLivePeerLoop() {
+    return peerLoop != null && !peerLoop.isSilent();
   }
 
   public boolean isSendingSnapshot() {
@@ -189,6 +214,9 @@ public final class LogSender {
     if (logPin != null
         && (outdatedSnapshotCount == 0 || !logPin.tryRenew(snapshot != null, matchIndex))) {
       closeLogPin();
+    }
+    if (peerLoop != null) {
+      lastDeliveredReplyAtMs = Math.max(lastDeliveredReplyAtMs, peerLoop.getHeardAtMs());
     }
     if (context.isDelayedBySlowMessage(peerId, context.getNowMs() - lastDeliveredReplyAtMs)) {
       lastReplyAtMs = context.getNowMs();
@@ -481,6 +509,7 @@ public final class LogSender {
 
   public void close() {
     isClosed = true;
+    unsubscribeFromPeerLoop();
     closeLogPin();
     closeSnapshot();
   }
