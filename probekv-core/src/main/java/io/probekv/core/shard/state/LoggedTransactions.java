@@ -36,6 +36,9 @@ public final class LoggedTransactions {
 
   private static final long FENCE_BYTES = 256;
 
+  /** Even a saturated shard decides nearly all of its prepares sooner. */
+  private static final int MAX_ATTACHED_TICKS = 8;
+
   private final int shardId;
   private final OutcomeLedger ledger;
   private final Map<TxnId, PreparedTransaction> prepared = new LinkedHashMap<>();
@@ -85,13 +88,12 @@ public final class LoggedTransactions {
         .sum();
   }
 
-  /** Frees the log entries of the prepares that have waited since the previous call. */
+  /** Is called at each tick, and frees the log entries of the prepares that wait for long. */
   public void detachWaitingPrepares() {
     for (PreparedTransaction transaction : prepared.values()) {
-      if (transaction.hasWaitedOneTick) {
+      if (++transaction.waitedTickCount == MAX_ATTACHED_TICKS) {
         transaction.detachPrepare();
       }
-      transaction.hasWaitedOneTick = true;
     }
   }
 

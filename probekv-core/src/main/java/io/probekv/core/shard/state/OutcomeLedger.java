@@ -1,12 +1,12 @@
 package io.probekv.core.shard.state;
 
+import io.probekv.core.collection.HashIndex;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import io.probekv.protocol.wire.Codec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -58,10 +58,10 @@ final class OutcomeLedger {
   private final Long2LongOpenHashMap newestStartTimestamps = new Long2LongOpenHashMap();
 
   /**
-   * By chunk number, for the chunks that were searched: the offsets of its commits, sorted by start
-   * timestamp.
+   * By chunk number, for the chunks that were searched: the offsets of its commits' start
+   * timestamps. Building one takes linear time, and so does not stall the loop as a sort would.
    */
-  private final Map<Long, int[]> sortedOffsets = new HashMap<>();
+  private final Map<Long, HashIndex> indexesByChunk = new HashMap<>();
 
   /** The start timestamps below {@link #forgottenTimestamp} that were unresolved in every round. */
   private LongOpenHashSet exemptStartTimestamps;
@@ -168,7 +168,7 @@ final class OutcomeLedger {
           && (unresolved.isEmpty()
               || streamStartTimestamps(chunk.commits()).noneMatch(unresolved::contains))) {
         iterator.remove();
-        sortedOffsets.remove(chunk.number());
+        indexesByChunk.remove(chunk.number());
         forgottenChunkNumbers.add(chunk.number());
       }
     }
@@ -183,34 +183,32 @@ final class OutcomeLedger {
     firstUnwrittenChunkNumber = nextChunkNumber;
     forgottenChunkNumbers.clear();
     return writer -> {
-      added.forEach(chunk -> writer.put(getStoreKey(chunk.number()), CODEC.encode(chunk)));
+      added.forEach(
+          chunk ->
+              writer.put(getStoreKey(chunk.number()), CODEC.encode(chunk, estimateBytes(chunk))));
       Arrays.stream(removed).forEach(number -> writer.delete(getStoreKey(number)));
     };
   }
 
   private long searchChunk(Chunk chunk, long incarnation, long startTimestamp) {
     long[] commits = chunk.commits();
-    int[] offsets = sortedOffsets.computeIfAbsent(chunk.number(), unused -> sortOffsets(commits));
-    // The comparator never reports a match, so the result encodes the first offset that is not
-    // earlier.
-    int first =
-        -1
-            - IntArrays.binarySearch(
-                offsets, 0, (offset, unused) -> commits[offset + 1] < startTimestamp ? -1 : 1);
-    for (int i = first; i < offsets.length && commits[offsets[i] + 1] == startTimestamp; i++) {
-      if (commits[offsets[i]] == incarnation) {
-        return startTimestamp + commits[offsets[i] + 2];
+    HashIndex index = indexesByChunk.computeIfAbsent(chunk.number(), unused -> buildIndex(commits));
+    int hash = Long.hashCode(startTimestamp);
+    for (int i = index.findFirst(hash); i >= 0; i = index.findNext(hash, i)) {
+      int offset = index.getId(i);
+      if (commits[offset] == startTimestamp && commits[offset - 1] == incarnation) {
+        return startTimestamp + commits[offset + 1];
       }
     }
     return NOT_FOUND;
   }
 
-  private static int[] sortOffsets(long[] commits) {
-    int[] offsets = new int[commits.length / FIELDS_PER_COMMIT];
-    Arrays.setAll(offsets, i -> i * FIELDS_PER_COMMIT);
-    IntArrays.quickSort(
-        offsets, (left, right) -> Long.compare(commits[left + 1], commits[right + 1]));
-    return offsets;
+  private static HashIndex buildIndex(long[] commits) {
+    HashIndex index = new HashIndex(commits.length / FIELDS_PER_COMMIT * 3 / 2 + 1, 1);
+    for (int offset = 1; offset < commits.length; offset += FIELDS_PER_COMMIT) {
+      index.addEntry(Long.hashCode(commits[offset]), offset);
+    }
+    return index;
   }
 
   private void sealChunk() {
@@ -232,6 +230,11 @@ final class OutcomeLedger {
 
   private void recordStartTimestamp(long incarnation, long startTimestamp) {
     newestStartTimestamps.mergeLong(incarnation, startTimestamp, Math::max);
+  }
+
+  /** A commit has two varints of up to 10 bytes, and usually one of 2. */
+  private static int estimateBytes(Chunk chunk) {
+    return 128 + chunk.commits().length / FIELDS_PER_COMMIT * 22;
   }
 
   private byte[] getStoreKey(long chunkNumber) {

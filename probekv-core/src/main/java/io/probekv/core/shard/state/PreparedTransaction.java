@@ -16,7 +16,7 @@ final class PreparedTransaction {
   /** Another participant has reported that it votes after this timestamp. It is not stored. */
   long queuedTimestamp;
 
-  boolean hasWaitedOneTick;
+  int waitedTickCount;
 
   PreparedTransaction(ShardCommand.Prepare prepare) {
     this.prepare = prepare;
