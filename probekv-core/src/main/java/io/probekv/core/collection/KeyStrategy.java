@@ -15,8 +15,9 @@ public enum KeyStrategy implements Hash.Strategy<KeyView> {
 
   @Override
   public boolean equals(@Nullable KeyView first, @Nullable KeyView second) {
-    return first == null || second == null
-        ? (first == null && second == null)
-        : first.hasSameKey(second);
+    if (first == null || second == null) {
+      return first == null && second == null;
+    }
+    return first.hasSameKey(second);
   }
 }
