@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
 
   /** Marks a computed slot. It is computed on first use; a race only repeats it. */
   private static final int HAS_SLOT = Key.SLOT_COUNT;
+
+  /** Up to this many writes, comparing all pairs is cheaper than sorting. */
+  private static final int MAX_PAIRWISE_COUNT = 32;
 
   /** An index starts no larger than this, so a false count cannot allocate more than its writes. */
   private static final int MAX_INITIAL_COUNT = 1024;
@@ -59,12 +63,16 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
       return EMPTY;
     }
     long byteCount = 0;
-    for (Write write : writes) {
-      byteCount += write.getSizeBytes() + WriteCursor.MAX_OVERHEAD_BYTES;
+    for (int i = 0; i < writes.size(); i++) {
+      byteCount += writes.get(i).getSizeBytes() + WriteCursor.MAX_OVERHEAD_BYTES;
     }
     Builder builder = new Builder(writes.size(), Math.toIntExact(byteCount));
-    writes.forEach(builder::append);
-    return builder.build();
+    for (int i = 0; i < writes.size(); i++) {
+      builder.append(writes.get(i));
+    }
+    // The builder is discarded, so the list takes over its arrays.
+    return new WriteList(
+        builder.output.getBuffer(), 0, builder.index, builder.sizeBytes, builder.hasAdditions);
   }
 
   /**
@@ -161,12 +169,31 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
   public int getMaxSlot(WriteCursor cursor) {
     int maxSlot = 0;
     for (int i = 0; i < size(); i++) {
-      int markedSlot = index[i * FIELD_COUNT + SLOT];
-      maxSlot =
-          Math.max(
-              maxSlot, markedSlot != 0 ? markedSlot & ~HAS_SLOT : cursor.moveTo(this, i).getSlot());
+      maxSlot = Math.max(maxSlot, getSlot(i, cursor));
     }
     return maxSlot;
+  }
+
+  /** Returns the slot of a write's key. It uses {@code cursor} if that is not computed yet. */
+  public int getSlot(int writeIndex, WriteCursor cursor) {
+    int markedSlot = index[writeIndex * FIELD_COUNT + SLOT];
+    return markedSlot != 0 ? markedSlot & ~HAS_SLOT : cursor.moveTo(this, writeIndex).getSlot();
+  }
+
+  /** Returns false if all keys differ. Equal hashes, and so a true result, are rare otherwise. */
+  public boolean mayRepeatKey() {
+    if (size() > MAX_PAIRWISE_COUNT) {
+      int[] hashes = IntStream.range(0, size()).map(this::getKeyHash).sorted().toArray();
+      return IntStream.range(1, size()).anyMatch(i -> hashes[i] == hashes[i - 1]);
+    }
+    for (int i = 1; i < size(); i++) {
+      for (int j = 0; j < i; j++) {
+        if (getKeyHash(i) == getKeyHash(j)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns the sum of {@link Write#getSizeBytes}. */
@@ -181,7 +208,7 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
   }
 
   /** Returns the writes at the first {@code count} of {@code writeIndexes}, which must ascend. */
-  public WriteList select(int[] writeIndexes, int count) {
+  public WriteList select(int[] writeIndexes, int count, WriteCursor cursor) {
     if (count == 0 || count == size()) {
       return count == 0 ? EMPTY : this;
     }
@@ -190,7 +217,6 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
       byteCount += getEndOffset(writeIndexes[i]) - getStartOffset(writeIndexes[i]);
     }
     Builder builder = new Builder(count, byteCount);
-    WriteCursor cursor = new WriteCursor();
     for (int i = 0; i < count; i++) {
       builder.appendCopy(cursor.moveTo(this, writeIndexes[i]));
     }
@@ -301,6 +327,13 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
       output.writeFixedLong(floor);
       int baseHash = KeyHashes.toBaseHash(key.getKeyHash(), key.getStripeIndex());
       endWrite(key.getKeyLength(), KeyHashes.toStripeHash(baseHash, stripeIndex), 0);
+    }
+
+    /** Likewise, and derives the stripe's slot from that of the base key {@code counter}. */
+    public void appendAddWithSlot(Key counter, int stripeIndex, long delta, long floor) {
+      appendAdd(counter, stripeIndex, delta, floor);
+      index[(count - 1) * FIELD_COUNT + SLOT] =
+          HAS_SLOT | KeyHashes.toStripeSlot(counter.getSlot(), stripeIndex);
     }
 
     /** Appends the write at {@code cursor}, with its hash and its slot. */

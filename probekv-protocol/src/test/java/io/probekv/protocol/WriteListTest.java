@@ -85,7 +85,8 @@ final class WriteListTest {
       }
       int[] indexes =
           IntStream.range(0, groups.length).filter(index -> groups[index] == 1).toArray();
-      for (WriteList subset : List.of(list.select(indexes, indexes.length), builder.build())) {
+      for (WriteList subset :
+          List.of(list.select(indexes, indexes.length, new WriteCursor()), builder.build())) {
         assertSameWrites(subset, expected);
         assertThat(ENCODED.encode(new Encoded(1, subset, 2))).isEqualTo(encodeWrites(expected));
       }

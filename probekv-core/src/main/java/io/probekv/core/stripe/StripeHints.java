@@ -11,7 +11,8 @@ import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.protocol.stripe.StripedCounter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ public final class StripeHints {
   private static final long RENEWAL_RETRY_MS = 250;
 
   /** Bounds the search for a participant that has a stripe. */
-  private static final int MAX_CANDIDATE_WRITES = 4;
+  private static final int MAX_CANDIDATE_SHARDS = 4;
 
   /** Bounds the search for a stripe whose shard answers. */
   private static final int MAX_RANDOM_CANDIDATES = 8;
@@ -62,8 +63,10 @@ public final class StripeHints {
 
   private final WriteList.Builder routedWrites = new WriteList.Builder();
 
-  /** The slots of the first writes of the commit that is being routed, whose shards take part. */
-  private final IntArrayList candidateSlots = new IntArrayList(MAX_CANDIDATE_WRITES);
+  // For the commit that is being routed: the shards of its first writes, which take part anyway,
+  // and the hint of each write that may go to a stripe.
+  private final List<ShardInfo> candidateShards = new ArrayList<>(MAX_CANDIDATE_SHARDS);
+  private final List<@Nullable Hint> usableHints = new ArrayList<>();
 
   /** The hints of all loops take at most an eighth of the server's {@code budgetBytes}. */
   public StripeHints(
@@ -113,6 +116,11 @@ public final class StripeHints {
     }
   }
 
+  /** Returns false if no key with {@code keyHash} {@link #hasHint has a hint}. */
+  public boolean mayHaveHint(int keyHash) {
+    return hintsByKeyHash.containsKey(keyHash);
+  }
+
   /** Returns whether {@code key} may be a striped counter. */
   public boolean hasHint(KeyView key) {
     return findHint(key) != null;
@@ -126,24 +134,26 @@ public final class StripeHints {
     if (hintsByKeyHash.isEmpty()) {
       return writes;
     }
-    candidateSlots.clear();
+    candidateShards.clear();
+    usableHints.clear();
     boolean hasMovableAdd = false;
     for (cursor.reset(writes); cursor.next(); ) {
-      if (findUsableHint(cursor, baseKeys) == null) {
+      Hint hint = findUsableHint(cursor, baseKeys);
+      usableHints.add(hint);
+      hasMovableAdd |= hint != null;
+      if (hint == null) {
         addCandidate(cursor.getSlot());
-      } else {
-        hasMovableAdd = true;
       }
     }
     if (!hasMovableAdd) {
       return writes;
     }
     for (cursor.reset(writes); cursor.next(); ) {
-      Hint hint = findUsableHint(cursor, baseKeys);
+      Hint hint = usableHints.get(cursor.getIndex());
       if (hint == null) {
         routedWrites.appendCopy(cursor);
       } else {
-        routedWrites.appendAdd(
+        routedWrites.appendAddWithSlot(
             hint.key, chooseStripeIndex(hint), cursor.getDelta(), cursor.getFloor());
       }
     }
@@ -180,8 +190,8 @@ public final class StripeHints {
   }
 
   private int chooseStripeIndex(Hint hint) {
-    for (int i = 0; i < candidateSlots.size(); i++) {
-      ShardInfo shard = findShard(candidateSlots.getInt(i));
+    for (int i = 0; i < candidateShards.size(); i++) {
+      ShardInfo shard = candidateShards.get(i);
       int index = hint.key.findLowestStripeIndex(shard.firstSlot(), shard.endSlot());
       if (index <= hint.stripeCount) {
         return index;
@@ -203,8 +213,13 @@ public final class StripeHints {
   }
 
   private void addCandidate(int slot) {
-    if (candidateSlots.size() < MAX_CANDIDATE_WRITES) {
-      candidateSlots.add(slot);
+    for (int i = 0; i < candidateShards.size(); i++) {
+      if (candidateShards.get(i).containsSlot(slot)) {
+        return;
+      }
+    }
+    if (candidateShards.size() < MAX_CANDIDATE_SHARDS) {
+      candidateShards.add(findShard(slot));
     }
   }
 

@@ -41,8 +41,8 @@ public final class StripePlanner {
   private static final int MAX_FAILED_REQUESTS = 15;
 
   /**
-   * One in this many adds starts tracking its key, or sends a hint. The gaps are random, because a
-   * fixed one would always miss some keys of a repeating order.
+   * One in this many adds sends a hint, or starts tracking its key if it is a credit. The gaps are
+   * random, because a fixed one would always miss some keys of a repeating order.
    */
   private static final int SAMPLE_PERIOD = 7;
 
@@ -115,6 +115,7 @@ public final class StripePlanner {
         sendHint(txnId.serverId(), txnId.loopIndex(), key.toKey());
       }
     } else if (isSampled
+        && StripedCounter.canAddToStripe(delta, floor)
         && usageByKey.size() < MAX_TRACKED_KEY_COUNT
         && key.getKeyLength() <= MAX_KEY_BYTES) {
       startTracking(key.toKey());

@@ -15,7 +15,6 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.OperationDigest;
-import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
@@ -221,9 +220,9 @@ public final class ClientSession extends Session {
       long requestId, TxnRequest.Commit commit, long deadlineTimestamp, ReplySink sink) {
     Transaction transaction = resolveTransaction(requestId, commit.handle(), commit.begin(), sink);
     if (transaction != null && adoptGrants(transaction, requestId, commit)) {
-      WriteCursor cursor = new WriteCursor();
-      new CommitSequence(transaction, requestId, commit, deadlineTimestamp, cursor)
-          .start(isInternal() ? null : RequestChecks.checkCommit(transaction, commit, cursor));
+
+      new CommitSequence(transaction, requestId, commit, deadlineTimestamp)
+          .start(isInternal() ? null : RequestChecks.checkCommit(transaction, commit));
     }
   }
 

@@ -11,7 +11,6 @@ import io.probekv.protocol.SlotCursor;
 import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.WriteList;
 import io.probekv.protocol.client.TxnRequest;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -49,8 +48,8 @@ final class RequestChecks {
     return problem != null ? problem : Limits.checkKeys(request.keys());
   }
 
-  static @Nullable String checkCommit(
-      Transaction transaction, TxnRequest.Commit commit, WriteCursor cursor) {
+  static @Nullable String checkCommit(Transaction transaction, TxnRequest.Commit commit) {
+    WriteCursor cursor = transaction.getContext().cursor();
     WriteList writes = commit.writes();
     if (transaction.hasPendingRequests()) {
       return "a transaction cannot commit while one of its reads is pending";
@@ -59,17 +58,17 @@ final class RequestChecks {
         && !(writes.isEmpty() && commit.conditions().isEmpty())) {
       return "a read-only transaction cannot write or check conditions";
     }
-    int[] keyHashes = new int[writes.size()];
+
     long writtenKeyBytes = 0;
     for (cursor.reset(writes); cursor.next(); ) {
       String problem = Limits.checkWrite(cursor);
       if (problem != null) {
         return problem;
       }
-      keyHashes[cursor.getIndex()] = cursor.getKeyHash();
+
       writtenKeyBytes += cursor.getKeyLength();
     }
-    if (hasRepeatedElement(keyHashes) && hasRepeatedKey(writes, cursor)) {
+    if (writes.mayRepeatKey() && hasRepeatedKey(writes, cursor)) {
       return "a commit has two writes to one key";
     }
     long totalBytes = writes.getSizeBytes();
@@ -91,17 +90,6 @@ final class RequestChecks {
     int conditionCount = commit.conditions().size() - Math.min(rangeCheckCount, 2 * writes.size());
     return Limits.checkTotals(
         writes.size() + conditionCount, totalBytes - Math.min(rangeCheckBytes, writtenKeyBytes));
-  }
-
-  /** Sorts {@code values}. */
-  private static boolean hasRepeatedElement(int[] values) {
-    Arrays.sort(values);
-    for (int i = 1; i < values.length; i++) {
-      if (values[i] == values[i - 1]) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Returns whether a key has several {@code writes} that the client could have merged. */

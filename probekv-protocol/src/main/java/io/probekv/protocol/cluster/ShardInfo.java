@@ -42,6 +42,10 @@ public record ShardInfo(
     return Stream.concat(replicas.stream(), learners.stream()).toList();
   }
 
+  public boolean containsSlot(int slot) {
+    return firstSlot <= slot && slot < endSlot;
+  }
+
   public int getSlotCount() {
     return endSlot - firstSlot;
   }

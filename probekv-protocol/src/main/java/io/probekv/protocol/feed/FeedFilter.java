@@ -40,12 +40,13 @@ public record FeedFilter(Key prefix, int partitionIndex, int partitionCount) {
     }
     int[] matches = new int[content.writes().size()];
     int matchCount = 0;
-    for (WriteCursor cursor = new WriteCursor().reset(content.writes()); cursor.next(); ) {
+    WriteCursor cursor = new WriteCursor().reset(content.writes());
+    while (cursor.next()) {
       if (hasPrefix(cursor)) {
         matches[matchCount++] = cursor.getIndex();
       }
     }
-    WriteList writes = content.writes().select(matches, matchCount);
+    WriteList writes = content.writes().select(matches, matchCount, cursor);
     if (writes.size() == matches.length) {
       return entry;
     }

@@ -22,10 +22,12 @@ public final class AddRanges {
 
   /** Returns the keys that have several {@code writes} because their deltas have no int64 sum. */
   public static Set<Key> findUnmergedKeys(WriteList writes, WriteCursor cursor) {
-    Set<Key> candidates = Set.of();
+    if (!writes.mayRepeatKey()) {
+      return Set.of();
+    }
+    Set<Key> candidates = new HashSet<>();
     for (cursor.reset(writes); cursor.next(); ) {
       if (cursor.isAdd() && Write.Add.isLarge(cursor.getDelta())) {
-        candidates = candidates.isEmpty() ? new HashSet<>() : candidates;
         candidates.add(cursor.toKey());
       }
     }

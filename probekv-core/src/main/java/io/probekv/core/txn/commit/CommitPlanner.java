@@ -32,10 +32,14 @@ final class CommitPlanner {
   static List<Key> listKeysToGather(CommitSequence sequence) {
     StripeHints hints = sequence.transaction.getContext().stripeHints();
     List<Key> keys = List.of();
-    for (WriteCursor cursor = sequence.cursor.reset(sequence.request.writes()); cursor.next(); ) {
-      if (!(cursor.isAdd() && StripedCounter.isValidDelta(cursor.getDelta()))
-          && hints.hasHint(cursor)) {
-        keys = addUnlessGathered(sequence.transaction, keys, cursor.toKey());
+    WriteList writes = sequence.request.writes();
+    for (int i = 0; i < writes.size(); i++) {
+      if (hints.mayHaveHint(writes.getKeyHash(i))) {
+        WriteCursor write = sequence.transaction.getContext().cursor().moveTo(writes, i);
+        if (!(write.isAdd() && StripedCounter.isValidDelta(write.getDelta()))
+            && hints.hasHint(write)) {
+          keys = addUnlessGathered(sequence.transaction, keys, write.toKey());
+        }
       }
     }
     List<Condition> conditions = sequence.request.conditions();
@@ -87,7 +91,7 @@ final class CommitPlanner {
           transaction
               .getContext()
               .stripeHints()
-              .routeAdds(writes, sequence.getBaseKeys(), sequence.cursor);
+              .routeAdds(writes, sequence.getBaseKeys(), transaction.getContext().cursor());
     }
     return new WriteCommit(sequence, writes, conditions, logicalWrites);
   }

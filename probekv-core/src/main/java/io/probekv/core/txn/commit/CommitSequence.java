@@ -8,7 +8,6 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.RequestException;
 import io.probekv.protocol.Write;
-import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
@@ -50,9 +49,6 @@ public final class CommitSequence {
   /** The timestamp after which shards refuse its prepares, or 0. */
   final long deadlineTimestamp;
 
-  /** Serves every pass over the writes. */
-  final WriteCursor cursor;
-
   /** The counters whose stripes have refused an add of this commit. */
   private Set<Key> baseKeys = Set.of();
 
@@ -60,12 +56,7 @@ public final class CommitSequence {
   private boolean isRepeated;
 
   public CommitSequence(
-      Transaction transaction,
-      long requestId,
-      TxnRequest.Commit request,
-      long deadlineTimestamp,
-      WriteCursor cursor) {
-    this.cursor = cursor;
+      Transaction transaction, long requestId, TxnRequest.Commit request, long deadlineTimestamp) {
     this.transaction = transaction;
     this.requestId = requestId;
     this.request = request;
@@ -87,7 +78,8 @@ public final class CommitSequence {
   }
 
   private void mergeAddsAndAttempt() {
-    Set<Key> unmergedKeys = AddRanges.findUnmergedKeys(request.writes(), cursor);
+    Set<Key> unmergedKeys =
+        AddRanges.findUnmergedKeys(request.writes(), transaction.getContext().cursor());
     if (!unmergedKeys.isEmpty()) {
       List<Key> keys = unmergedKeys.stream().sorted().toList();
       lockKeys(keys, LockMode.EXCLUSIVE, values -> mergeWrites(keys, (TxnReply.Values) values));

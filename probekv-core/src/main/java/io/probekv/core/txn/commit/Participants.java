@@ -6,6 +6,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.WriteList;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ShardInfo;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -35,26 +36,14 @@ final class Participants {
       List<Condition> allConditions,
       WriteCursor cursor) {
     this.map = map;
-    // Each element has a shard id in its upper half, and the index of an operation in its lower.
-    // Those of locks and conditions follow those of the writes.
-    int writeCount = allWrites.size();
-    long[] entries = new long[writeCount + allConditions.size() + tokens.size()];
-    int entryCount = 0;
-    for (cursor.reset(allWrites); cursor.next(); entryCount++) {
-      entries[entryCount] = createEntry(map.findShard(cursor.getSlot()).id(), entryCount);
-    }
-    for (int i = 0; i < allConditions.size(); i++, entryCount++) {
-      entries[entryCount] = createEntry(findShardId(allConditions.get(i).key()), entryCount);
-    }
-    for (int i = 0; i < tokens.size(); i++, entryCount++) {
-      entries[entryCount] = createEntry(tokens.getShardId(i), entryCount);
-    }
-    Arrays.sort(entries);
-    shardIds = listDistinctShardIds(entries);
-    if (shardIds.length == 1) {
+    int onlyShardId = findOnlyShardId(tokens, allWrites, allConditions, cursor);
+    if (onlyShardId != 0) {
+      shardIds = new int[] {onlyShardId};
       writes = new WriteList[] {allWrites};
     } else {
-      writes = divideWrites(allWrites, entries);
+      long[] entries = listSortedEntries(tokens, allWrites, allConditions, cursor);
+      shardIds = listDistinctShardIds(entries);
+      writes = divideWrites(allWrites, entries, cursor);
     }
     conditions = allConditions.isEmpty() ? List.of() : divideConditions(allConditions);
   }
@@ -99,6 +88,45 @@ final class Participants {
     return prepareTimestamps == null ? NO_TIMESTAMP : prepareTimestamps[findIndex(shardId)];
   }
 
+  /** Returns 0 if there are several participants. */
+  private int findOnlyShardId(
+      LockTokens tokens, WriteList allWrites, List<Condition> allConditions, WriteCursor cursor) {
+    ShardInfo shard =
+        map.findShard(
+            allWrites.isEmpty()
+                ? allConditions.get(0).key().getSlot()
+                : allWrites.getSlot(0, cursor));
+    boolean hasAll = tokens.isEmpty() || (tokens.size() == 1 && tokens.getShardId(0) == shard.id());
+    for (int i = 1; hasAll && i < allWrites.size(); i++) {
+      hasAll = shard.containsSlot(allWrites.getSlot(i, cursor));
+    }
+    for (int i = 0; hasAll && i < allConditions.size(); i++) {
+      hasAll = shard.containsSlot(allConditions.get(i).key().getSlot());
+    }
+    return hasAll ? shard.id() : 0;
+  }
+
+  /**
+   * Returns an entry for each write, condition and locked shard: a shard id in the upper half, and
+   * an index in the lower. Only the writes have indexes below their count.
+   */
+  private long[] listSortedEntries(
+      LockTokens tokens, WriteList allWrites, List<Condition> allConditions, WriteCursor cursor) {
+    long[] entries = new long[allWrites.size() + allConditions.size() + tokens.size()];
+    int index = 0;
+    for (; index < allWrites.size(); index++) {
+      entries[index] = createEntry(map.findShard(allWrites.getSlot(index, cursor)).id(), index);
+    }
+    for (int i = 0; i < allConditions.size(); i++, index++) {
+      entries[index] = createEntry(findShardId(allConditions.get(i).key()), index);
+    }
+    for (int i = 0; i < tokens.size(); i++, index++) {
+      entries[index] = createEntry(tokens.getShardId(i), index);
+    }
+    Arrays.sort(entries);
+    return entries;
+  }
+
   private static long createEntry(int shardId, int operationIndex) {
     return (long) shardId << Integer.SIZE | operationIndex;
   }
@@ -122,7 +150,7 @@ final class Participants {
     return ids;
   }
 
-  private WriteList[] divideWrites(WriteList allWrites, long[] entries) {
+  private WriteList[] divideWrites(WriteList allWrites, long[] entries, WriteCursor cursor) {
     WriteList[] lists = new WriteList[shardIds.length];
     int[] writeIndexes = new int[allWrites.size()];
     for (int index = 0, i = 0; index < lists.length; index++) {
@@ -132,7 +160,7 @@ final class Participants {
           writeIndexes[writeCount++] = (int) entries[i];
         }
       }
-      lists[index] = allWrites.select(writeIndexes, writeCount);
+      lists[index] = allWrites.select(writeIndexes, writeCount, cursor);
     }
     return lists;
   }

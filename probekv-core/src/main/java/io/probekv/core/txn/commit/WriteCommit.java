@@ -11,7 +11,6 @@ import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.Write;
-import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.WriteList;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.CoordinatorMessage;
@@ -130,7 +129,7 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
             locks.getTokens(),
             writes,
             conditions,
-            sequence.cursor);
+            context.cursor());
     checkProgress();
   }
 
@@ -299,13 +298,18 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
     Participants shards = getParticipants();
     startTimestamp = context.clock().nextTimestamp();
     transaction.markPreparesSent(this);
+    int addCount = 0;
+    for (int i = 0; i < writes.size(); i++) {
+      addCount += writes.locksAsAdd(i) ? 1 : 0;
+    }
     // After a split, a locked key's write may go to a shard that granted no lock.
     boolean holdsAllLocks =
-        conditions.isEmpty() && !sequence.isRepeated() && shards.size() == locks.getTokens().size();
-    int addCount = 0;
-    for (WriteCursor cursor = sequence.cursor.reset(writes); cursor.next(); ) {
-      addCount += cursor.locksAsAdd() ? 1 : 0;
-      holdsAllLocks = holdsAllLocks && addCount == 0 && locks.coversPut(cursor);
+        addCount == 0
+            && conditions.isEmpty()
+            && !sequence.isRepeated()
+            && shards.size() == locks.getTokens().size();
+    for (int i = 0; holdsAllLocks && i < writes.size(); i++) {
+      holdsAllLocks = locks.coversPut(context.cursor().moveTo(writes, i));
     }
     boolean isFirst = isSubjectToAdmission();
     long expiryTimestamp = transaction.getOptions().expiryTimestamp();
@@ -344,7 +348,7 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
     return addCount > 1
         || (addCount == 1
             && (shardWrites.size() != 1
-                || !sequence.cursor.moveTo(shardWrites, 0).locksAsAdd()
+                || !shardWrites.locksAsAdd(0)
                 || !getParticipants().getConditions(participantIndex).isEmpty()));
   }
 

@@ -7,10 +7,15 @@ import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.stripe.StripeHints;
+import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.function.IntSupplier;
 
-/** The services that the transactions of one coordinator share. None knows an operation. */
+/**
+ * The services that the transactions of one coordinator share. None knows an operation.
+ *
+ * @param cursor serves every pass over a commit's writes; no pass calls another
+ */
 public record CoordinatorContext(
     Loop loop,
     ShardRouter router,
@@ -22,6 +27,7 @@ public record CoordinatorContext(
     LabelLimits labelLimits,
     TxnMetrics metrics,
     StripeHints stripeHints,
+    WriteCursor cursor,
     IntSupplier clusterVersion,
     CoordinatorDetector<?> detector) {
   public static CoordinatorContext create(
@@ -48,6 +54,7 @@ public record CoordinatorContext(
             router,
             loop.getMemory().getLimitBytes(),
             shardId -> links.getLink(shardId).checkResponsive()),
+        new WriteCursor(),
         clusterVersion,
         detector);
   }

@@ -64,7 +64,8 @@ public final class ProgressMonitor {
     checkedCallCount += transaction.getCalls().size();
     context.loop().recordKeyWork(transaction.getCalls().size());
     ShardCall failedCall = null;
-    for (ShardCall call : transaction.getCalls()) {
+    for (int i = 0; i < transaction.getCalls().size(); i++) {
+      ShardCall call = transaction.getCalls().get(i);
       if (call.checkProgress() && (failedCall == null || call.hasTimedOut())) {
         failedCall = call;
       }

@@ -93,16 +93,15 @@ abstract class KeyRead extends CoordinatorOperation {
     ttlsMs = TxnReply.Values.NO_TTLS;
   }
 
-  /** Returns whether one shard has all the keys, of which there is at least one. */
-  final boolean isOnOneShard() {
+  /** Returns the shard that has all the keys, of which there is at least one, or null. */
+  final @Nullable ShardInfo findOnlyShard() {
     ShardInfo shard = context.router().getClusterMap().findShard(keys.get(0).getSlot());
     for (int i = 1; i < keys.size(); i++) {
-      int slot = keys.get(i).getSlot();
-      if (slot < shard.firstSlot() || slot >= shard.endSlot()) {
-        return false;
+      if (!shard.containsSlot(keys.get(i).getSlot())) {
+        return null;
       }
     }
-    return true;
+    return shard;
   }
 
   /** Sends the call for one shard's keys. */
@@ -110,11 +109,12 @@ abstract class KeyRead extends CoordinatorOperation {
 
   /** Sends the keys from {@code startIndex} up to {@code endIndex}. */
   final void sendToShards(int startIndex, int endIndex) {
-    ClusterMap map = context.router().getClusterMap();
-    if (endIndex - startIndex == keys.size() && isOnOneShard()) {
-      sendKeys(map.findShard(keys.get(0).getSlot()).id(), keys);
+    ShardInfo onlyShard = endIndex - startIndex == keys.size() ? findOnlyShard() : null;
+    if (onlyShard != null) {
+      sendKeys(onlyShard.id(), keys);
       return;
     }
+    ClusterMap map = context.router().getClusterMap();
     sendToTargets(startIndex, endIndex, slot -> map.findShard(slot).id(), this::sendKeys);
   }
 

@@ -63,7 +63,7 @@ public final class SnapshotRead extends KeyRead {
       choosesTimestamp = true;
       timestamp = context.clock().nextTimestamp();
       sendReads(
-          isOnOneShard()
+          findOnlyShard() != null
               ? ShardMessage.SnapshotMode.READ_LATEST
               : ShardMessage.SnapshotMode.CHOOSE_TIMESTAMP);
     }
