@@ -7,8 +7,6 @@ import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Locale;
 import java.util.StringTokenizer;
 import java.util.function.BooleanSupplier;
@@ -30,6 +28,9 @@ public final class RespParser {
    * {@code TXN.EXEC} has up to eight words before its operations, and each operation up to four.
    */
   private static final int MAX_ARGUMENT_COUNT = 4 * Limits.MAX_TRANSACTION_KEYS + 8;
+
+  /** A false argument count reserves no more than this. */
+  private static final int MAX_INITIAL_WORD_COUNT = 32;
 
   private static final int KEPT_WORD_COUNT = 2;
   private static final int MAX_SKIPPED_ARGUMENT_COUNT = 1 << 20;
@@ -54,7 +55,7 @@ public final class RespParser {
   private final BooleanSupplier isAuthenticated;
   private WireWriter line = new WireWriter(32);
   private State state = State.COMMAND_HEADER;
-  private List<byte[]> words = new ArrayList<>();
+  private ArrayList<byte[]> words = new ArrayList<>();
   private @Nullable String violation;
   private boolean isSkippingBody;
   private int remainingWordCount;
@@ -112,27 +113,29 @@ public final class RespParser {
   }
 
   private boolean readLine(ByteBuf input) {
-    while (input.isReadable()) {
-      byte next = input.readByte();
-      if (next == '\n') {
-        if (line.size() > 0 && line.getBuffer()[line.size() - 1] == '\r') {
-          line.truncate(line.size() - 1);
-        }
-        return true;
-      }
-      if (line.size() == MAX_LINE_BYTES) {
-        throw new MalformedMessageException("line length exceeds the limit of " + MAX_LINE_BYTES);
-      }
-      requireAuthenticatedFor(1);
+    int startIndex = input.readerIndex();
+    int endIndex = Math.min(input.writerIndex(), startIndex + MAX_LINE_BYTES + 1 - line.size());
+    int index = startIndex;
+    for (byte next; index < endIndex && (next = input.getByte(index)) != '\n'; index++) {
       line.writeByte(next);
     }
-    return false;
+    requireAuthenticatedFor(0);
+    if (line.size() > MAX_LINE_BYTES) {
+      throw new MalformedMessageException("line length exceeds the limit of " + MAX_LINE_BYTES);
+    }
+    boolean isComplete = index < endIndex;
+    input.readerIndex(isComplete ? index + 1 : index);
+    if (isComplete && line.size() > 0 && line.getBuffer()[line.size() - 1] == '\r') {
+      line.truncate(line.size() - 1);
+    }
+    return isComplete;
   }
 
   private void parseCommandHeader(Consumer<RespCommand> output) {
     if (line.size() > 0 && line.getBuffer()[0] == '*') {
       remainingWordCount =
           parseLength("argument count", MAX_ARGUMENT_COUNT, MAX_SKIPPED_ARGUMENT_COUNT);
+      words.ensureCapacity(Math.min(remainingWordCount, MAX_INITIAL_WORD_COUNT));
       state = remainingWordCount == 0 ? State.COMMAND_HEADER : State.BULK_HEADER;
       return;
     }
@@ -205,8 +208,7 @@ public final class RespParser {
    * limit}.
    */
   private int parseLength(String quantity, int limit, int skipLimit) {
-    long length =
-        Decimals.parseLong(Arrays.copyOfRange(line.getBuffer(), 1, line.size())).orElse(-1);
+    long length = Decimals.tryParseLong(line.getBuffer(), 1, line.size() - 1);
     if (length < 0) {
       throw new MalformedMessageException(quantity + " is not an integer from 0 to " + limit);
     }

@@ -151,7 +151,9 @@ public sealed interface RespValue {
     public void writeTo(ByteBuf output, boolean resp3) {
       boolean asMap = isMap && resp3;
       writeNumber(output, asMap ? '%' : '*', asMap ? elements.size() / 2 : elements.size());
-      elements.forEach(element -> element.writeTo(output, resp3));
+      for (int i = 0; i < elements.size(); i++) {
+        elements.get(i).writeTo(output, resp3);
+      }
     }
   }
 

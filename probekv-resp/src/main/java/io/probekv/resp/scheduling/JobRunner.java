@@ -266,7 +266,7 @@ final class JobRunner {
       return RespValue.encodeReply(Reply.Failure.of(failure.code(), failure.message() + hint));
     }
     List<RespValue> elements = RespValue.encodeValues((TxnReply.Values) reply);
-    elements.add(0, RespValue.encodeText(token.format()));
+    elements.add(0, new RespValue.BulkString(token.formatBytes()));
     return new RespValue.Aggregate(elements);
   }
 }

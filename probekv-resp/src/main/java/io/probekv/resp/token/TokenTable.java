@@ -10,13 +10,12 @@ import io.probekv.resp.attempt.ClientIdentity;
 import io.probekv.resp.attempt.CoordinatorAccess;
 import io.probekv.resp.command.BeginOptions;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * and the most recent outcomes.
  */
 public final class TokenTable {
-  /** About 50,000 outcomes. A resend of an older commit gets {@code OUTCOME_UNKNOWN}. */
-  private static final int MAX_OUTCOME_BYTES = 8 << 20;
-
   private static final TokenMessage.Step CLOSE_ROLLBACK =
       new TokenMessage.Rollback(
           Reply.Failure.of(
@@ -38,11 +34,12 @@ public final class TokenTable {
   private final CoordinatorAccess.Factory attempts;
   private final Loop loop;
   private final Map<TxnToken, TokenTransaction> transactions = new LinkedHashMap<>();
-  private final Long2ObjectOpenHashMap<Set<TokenTransaction>> transactionsByConnectionId =
+
+  /** The head of each connection's list; see {@link TokenTransaction#earlier}. */
+  private final Long2ObjectOpenHashMap<TokenTransaction> latestByConnectionId =
       new Long2ObjectOpenHashMap<>();
-  private final Object2ObjectLinkedOpenHashMap<TxnToken, TokenOutcome> outcomes =
-      new Object2ObjectLinkedOpenHashMap<>();
-  private long outcomeBytes;
+
+  private final TokenOutcomes outcomes = new TokenOutcomes();
 
   public TokenTable(CoordinatorAccess.Factory attempts, Loop loop) {
     this.loop = loop;
@@ -90,7 +87,7 @@ public final class TokenTable {
       transaction.submitStep(step, callback);
       return;
     }
-    TokenOutcome outcome = outcomes.get(token);
+    TokenOutcome outcome = outcomes.findOutcome(token);
     if (outcome != null && outcome.user().equals(user)) {
       callback.accept(outcome.answerStep(step));
     } else if (transaction != null || outcome != null) {
@@ -107,7 +104,7 @@ public final class TokenTable {
 
   /** Returns whether {@code connectionId} carried the latest command of an open transaction. */
   boolean hasTransactions(long connectionId) {
-    return transactionsByConnectionId.containsKey(connectionId);
+    return latestByConnectionId.containsKey(connectionId);
   }
 
   /** Rolls back the transactions whose latest command came from {@code connectionId}. */
@@ -157,30 +154,39 @@ public final class TokenTable {
   }
 
   private List<TokenTransaction> listTransactions(long connectionId) {
-    return List.copyOf(transactionsByConnectionId.getOrDefault(connectionId, Set.of()));
+    List<TokenTransaction> attached = new ArrayList<>();
+    for (var next = latestByConnectionId.get(connectionId); next != null; next = next.earlier) {
+      attached.add(next);
+    }
+    Collections.reverse(attached);
+    return attached;
   }
 
   private void attachTransaction(TokenTransaction transaction, long connectionId) {
     transaction.connectionId = connectionId;
-    transactionsByConnectionId
-        .computeIfAbsent(connectionId, unused -> new LinkedHashSet<>(2))
-        .add(transaction);
+    transaction.earlier = latestByConnectionId.put(connectionId, transaction);
+    if (transaction.earlier != null) {
+      transaction.earlier.later = transaction;
+    }
   }
 
   private void detachTransaction(TokenTransaction transaction) {
-    Set<TokenTransaction> attached = transactionsByConnectionId.get(transaction.connectionId);
-    attached.remove(transaction);
-    if (attached.isEmpty()) {
-      transactionsByConnectionId.remove(transaction.connectionId);
+    if (transaction.earlier != null) {
+      transaction.earlier.later = transaction.later;
     }
+    if (transaction.later != null) {
+      transaction.later.earlier = transaction.earlier;
+    } else if (transaction.earlier != null) {
+      latestByConnectionId.put(transaction.connectionId, transaction.earlier);
+    } else {
+      latestByConnectionId.remove(transaction.connectionId);
+    }
+    transaction.earlier = null;
+    transaction.later = null;
   }
 
   private void recordOutcome(TxnToken token, TokenOutcome outcome) {
     detachTransaction(Objects.requireNonNull(transactions.remove(token)));
-    outcomes.put(token, outcome);
-    outcomeBytes += outcome.estimateHeapBytes();
-    while (outcomeBytes > MAX_OUTCOME_BYTES) {
-      outcomeBytes -= outcomes.removeFirst().estimateHeapBytes();
-    }
+    outcomes.addOutcome(token, outcome);
   }
 }

@@ -44,6 +44,14 @@ final class TokenTransaction {
   /** The connection that carried the latest command. */
   long connectionId;
 
+  /**
+   * Its neighbors among the open transactions of that connection, in the order of their arrival
+   * there.
+   */
+  @Nullable TokenTransaction earlier;
+
+  @Nullable TokenTransaction later;
+
   private final Supplier<CoordinatorAccess> createAttempt;
   private final Loop loop;
   private final long beginMs;
@@ -310,8 +318,10 @@ final class TokenTransaction {
 
   private void end(TokenOutcome outcome) {
     onEnd.accept(outcome);
-    calls.forEach(call -> memory.releaseBytes(call.chargedBytes()));
-    calls.forEach(call -> call.callback().accept(outcome.answerStep(call.step())));
+    for (Call call : calls) {
+      memory.releaseBytes(call.chargedBytes());
+      call.callback().accept(outcome.answerStep(call.step()));
+    }
   }
 
   private final class RecordHost implements IdempotentAttempt.Host {

@@ -24,8 +24,10 @@ public abstract class Session implements ReplySink {
   private final ReplySink connection;
   private final ClientOrigin origin;
   private final boolean isInternal;
+
+  /** It starts small, because RESP opens a session for each attempt. */
   private final Long2ObjectOpenHashMap<Transaction> transactionsByHandle =
-      new Long2ObjectOpenHashMap<>();
+      new Long2ObjectOpenHashMap<>(1);
 
   /** The killed transactions whose next request is yet to learn of it. */
   private Set<Long> killedHandles = Set.of();
