@@ -192,8 +192,7 @@ final class PartitionWriter implements StoreWriter {
     boolean hadCopy = false;
     for (int mask = partitionMask; mask != 0; mask &= mask - 1) {
       StoreKeys.setPartition(storeKey, Integer.numberOfTrailingZeros(mask));
-      Store.Lookup lookup = PartitionedStore.findCopy(store, storeKey);
-      if (lookup == null || lookup.value() != null) {
+      if (store.mayContain(storeKey)) {
         output.delete(storeKey);
         hadCopy = true;
       }

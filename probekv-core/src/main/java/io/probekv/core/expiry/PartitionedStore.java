@@ -31,11 +31,6 @@ final class PartitionedStore implements Store {
     partitionMask = mask;
   }
 
-  /** Looks up the exact {@code storeKey} without the disk, or returns null. */
-  static @Nullable Lookup findCopy(Store store, byte[] storeKey) {
-    return store.mayContain(storeKey) ? store.findInMemory(storeKey) : Lookup.ABSENT;
-  }
-
   /** Returns the value of {@code key} from the main partition and those of {@code expiryMask}. */
   static byte @Nullable [] readValue(
       Function<byte[], byte @Nullable []> readCopy, byte[] key, int expiryMask) {
@@ -73,26 +68,6 @@ final class PartitionedStore implements Store {
       isPossible = store.mayContain(storeKey);
     }
     return isPossible;
-  }
-
-  @Override
-  public @Nullable Lookup findInMemory(byte[] key) {
-    int mask = key[0] == StoreKeys.DATA_PREFIX ? partitionMask : 0;
-    Lookup lookup = mask == 0 ? store.findInMemory(key) : findCopy(store, key);
-    if (mask == 0 || lookup == null || lookup.value() != null) {
-      return lookup;
-    }
-    byte[] storeKey = key.clone();
-    byte[] value = null;
-    for (; mask != 0; mask &= mask - 1) {
-      StoreKeys.setPartition(storeKey, Integer.numberOfTrailingZeros(mask));
-      lookup = findCopy(store, storeKey);
-      if (lookup == null) {
-        return null;
-      }
-      value = selectLater(value, lookup.value());
-    }
-    return value == null ? Lookup.ABSENT : new Lookup(value);
   }
 
   @Override

@@ -12,22 +12,12 @@ import org.jspecify.annotations.Nullable;
  * Any other storage error stops the server.
  */
 public interface Store {
-  /** The result of a lookup that needs no disk. */
-  record Lookup(byte @Nullable [] value) {
-    public static final Lookup ABSENT = new Lookup(null);
-  }
-
   /** Reads a key, and may block on the disk. A loop calls it only to open a replica. */
   byte @Nullable [] get(byte[] key);
 
-  /** Returns false only if a user's {@code key} is absent. It costs one cache miss of the CPU. */
+  /** Returns false only if a user's {@code key} is absent. It costs a few cache misses of the CPU. */
   default boolean mayContain(byte[] key) {
     return true;
-  }
-
-  /** Looks up {@code key} in a few microseconds, or returns null if that needs the disk. */
-  default @Nullable Lookup findInMemory(byte[] key) {
-    return new Lookup(get(key));
   }
 
   /**
@@ -35,6 +25,14 @@ public interface Store {
    * #openView} and use views. Reads complete in any order, and each caller bounds its own number.
    */
   <T> void read(Supplier<T> task, Consumer<T> onRead);
+
+  /**
+   * Like {@link #read}, for a task that gets a few keys. While such tasks need no disk, those of
+   * one turn share a thread and a wake-up of the loop.
+   */
+  default <T> void readInBatch(Supplier<T> task, Consumer<T> onRead) {
+    read(task, onRead);
+  }
 
   /**
    * Applies {@code batch} after this loop's earlier batches; {@code onWritten} runs once reads see

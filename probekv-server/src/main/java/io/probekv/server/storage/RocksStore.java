@@ -94,6 +94,7 @@ final class RocksStore implements AutoCloseable {
   }
 
   Store openHandle(Executor loopExecutor) {
+    ReadBatcher readBatcher = new ReadBatcher(readThreads, loopExecutor);
     return new Store() {
       @Override
       public byte @Nullable [] get(byte[] key) {
@@ -111,8 +112,8 @@ final class RocksStore implements AutoCloseable {
       }
 
       @Override
-      public @Nullable Lookup findInMemory(byte[] key) {
-        return mayContain(key) ? null : Lookup.ABSENT;
+      public <T> void readInBatch(Supplier<T> task, Consumer<T> onRead) {
+        readBatcher.addRead(task, onRead);
       }
 
       @Override

@@ -30,6 +30,11 @@ final class MemoryStore implements Store, StoreWriter {
   }
 
   @Override
+  public boolean mayContain(byte[] key) {
+    return values.containsKey(key);
+  }
+
+  @Override
   public <T> void read(Supplier<T> task, Consumer<T> onRead) {
     T result = task.get();
     loop.runAtTurnEnd(() -> onRead.accept(result));

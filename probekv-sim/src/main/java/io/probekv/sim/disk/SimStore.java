@@ -42,12 +42,6 @@ final class SimStore implements Store {
     return data.get(key) != null || Arrays.hashCode(key) % 4 == 0;
   }
 
-  /** RocksDB's own filters know an absent key. Every value is on the disk. */
-  @Override
-  public @Nullable Lookup findInMemory(byte[] key) {
-    return data.get(key) == null ? Lookup.ABSENT : null;
-  }
-
   /** Writes and other reads can pass a read both before and after it sees the data. */
   @Override
   public <T> void read(Supplier<T> task, Consumer<T> onRead) {

@@ -13,7 +13,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,15 +175,20 @@ public final class KeyLoader {
     load.readCount++;
     ValueTable.Mark mark = cache.createMark(cache.getEndPosition());
     long startMicros = clockMicros.getAsLong();
-    store.read(
-        () -> readValues(load.data.getStore(), keys),
+    Supplier<List<byte @Nullable []>> task = () -> readValues(load.data.getStore(), keys);
+    Consumer<List<byte @Nullable []>> onRead =
         values -> {
           // The duration of a bulk read depends on its size more than on the disk.
           if (keys.size() == 1) {
             missTimer.record(clockMicros.getAsLong() - startMicros, TimeUnit.MICROSECONDS);
           }
           finishRead(queue, load, keys, values, mark);
-        });
+        };
+    if (queue.keysPerRead == 1) {
+      store.readInBatch(task, onRead);
+    } else {
+      store.read(task, onRead);
+    }
   }
 
   /** Runs off the loop, and returns the values of a prefix of {@code keys}. */

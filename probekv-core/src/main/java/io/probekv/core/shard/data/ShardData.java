@@ -47,9 +47,6 @@ public final class ShardData {
   /** The share of {@link #MAX_DIRTY_BYTES}, and of the cache, that bulk writes may fill. */
   private static final double MAX_BULK_SHARE = 0.5;
 
-  /** Bounds the lookups in the store's memory for one call. Other threads do the rest. */
-  private static final int MAX_STORE_LOOKUPS = 64;
-
   /** The objects that hold one earlier value of a snapshot, while it is read and then pinned. */
   private static final int EARLIER_VALUE_OVERHEAD_BYTES = 200;
 
@@ -159,23 +156,13 @@ public final class ShardData {
     return true;
   }
 
-  /** Caches those of {@code keys} that need no disk and fit in the cache. Returns the others. */
+  /** Caches those of {@code keys} that the store is known to lack, and that fit in the cache. Returns the others. */
   public List<Key> findUncachedKeys(List<Key> keys) {
     List<Key> uncachedKeys = new ArrayList<>(0);
-    int lookupCount = 0;
     for (int i = 0; i < keys.size(); i++) {
       Key key = keys.get(i);
-      if (tryCache(key)) {
-        continue;
-      }
-      Store.Lookup lookup =
-          lookupCount++ < MAX_STORE_LOOKUPS
-              ? store.findInMemory(StoreKeys.encodeDataKey(key))
-              : null;
-      if (lookup == null || cache.isFull()) {
+      if (!tryCache(key)) {
         uncachedKeys.add(key);
-      } else {
-        cache.loadValue(key, cache.getNewValue().setStored(lookup.value()));
       }
     }
     return uncachedKeys;
@@ -506,9 +493,7 @@ public final class ShardData {
       return entry;
     }
     byte[] storeKey = StoreKeys.encodeDataKey(key);
-    Store.Lookup lookup =
-        store.mayContain(storeKey) ? store.findInMemory(storeKey) : Store.Lookup.ABSENT;
-    byte[] stored = lookup != null ? lookup.value() : loader.readBlocking(store, storeKey);
+    byte[] stored = store.mayContain(storeKey) ? loader.readBlocking(store, storeKey) : null;
     return cache.loadValue(key, cache.getNewValue().setStored(stored));
   }
 
