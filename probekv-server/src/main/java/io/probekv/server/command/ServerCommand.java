@@ -130,7 +130,7 @@ public final class ServerCommand implements Callable<Integer> {
   @Option(
       names = "--storage-memory-mb",
       paramLabel = "MIB",
-      description = "RocksDB's memory, outside the Java heap.")
+      description = "The store's memory, outside the Java heap.")
   int storageMemoryMb = Math.max(128, Math.min(1024, HEAP_MB / 2));
 
   @Option(
