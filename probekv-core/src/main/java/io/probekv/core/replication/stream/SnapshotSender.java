@@ -31,8 +31,16 @@ final class SnapshotSender {
 
   private static final int CHUNK_BYTES = 128 << 10;
 
-  /** A loop sends one chunk in this interval over all of its snapshots: at most 32 MiB/s. */
+  /**
+   * Without spare capacity, a loop sends one chunk in this interval over all of its snapshots: at
+   * most 32 MiB/s.
+   */
   private static final long CHUNK_INTERVAL_MS = 4;
+
+  /** More unacknowledged chunks mean that the link, the peer's loop or its store has a queue. */
+  private static final int MAX_UNQUEUED_CHUNKS = 2;
+
+  private static final int MAX_SPARE_QUEUEING_DELAY_MICROS = 2000;
 
   private static final int WINDOW_CHUNKS = 8;
 
@@ -177,9 +185,19 @@ final class SnapshotSender {
   private void scheduleChunk() {
     if (!isChunkScheduled && view != null && unacknowledged.size() < WINDOW_CHUNKS) {
       isChunkScheduled = true;
-      context.loop.schedule(
-          CHUNK_INTERVAL_MS * context.getOutgoingSnapshotCount(), this::startChunk);
+      if (hasSpareCapacity()) {
+        startChunk();
+      } else {
+        context.loop.schedule(
+            CHUNK_INTERVAL_MS * context.getOutgoingSnapshotCount(), this::startChunk);
+      }
     }
+  }
+
+  /** Returns whether neither the chunks nor this loop's other work have had to wait. */
+  private boolean hasSpareCapacity() {
+    return unacknowledged.size() <= MAX_UNQUEUED_CHUNKS
+        && context.loop.getQueueingDelayMicros() <= MAX_SPARE_QUEUEING_DELAY_MICROS;
   }
 
   private void startChunk() {
@@ -230,7 +248,7 @@ final class SnapshotSender {
 
   /** Runs off the loop, and removes what it has read from {@code ranges}. */
   private byte[] readChunk(StoreView source, ArrayDeque<KeyRange> ranges) {
-    WireWriter output = new WireWriter(1024);
+    WireWriter output = new WireWriter(chunkBytes + chunkBytes / 8);
     while (!ranges.isEmpty() && output.size() < chunkBytes) {
       KeyRange range = ranges.removeFirst();
       source.scan(
