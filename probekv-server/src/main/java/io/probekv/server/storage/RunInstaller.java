@@ -30,7 +30,16 @@ final class RunInstaller {
     STAGE,
     COMMIT,
     FLUSH,
-    INGEST
+    INGEST;
+
+    Step getSuccessor() {
+      return switch (this) {
+        case STAGE -> COMMIT;
+        case COMMIT -> FLUSH;
+        case FLUSH -> INGEST;
+        case INGEST -> STAGE;
+      };
+    }
   }
 
   static final String STAGED_FILE_PREFIX = "staged-";
@@ -97,10 +106,8 @@ final class RunInstaller {
     if (isDone && nextStep == Step.INGEST) {
       deleteStagedFiles();
       batches = List.of();
-      nextStep = Step.STAGE;
-    } else if (isDone) {
-      nextStep = Step.values()[nextStep.ordinal() + 1];
     }
+    nextStep = isDone ? nextStep.getSuccessor() : nextStep;
     return isDone;
   }
 

@@ -35,6 +35,9 @@ final class SortedRunsTest {
   /** An odd seed has no separate puts, which may survive a crash without their batch. */
   private static final long CRASH_SEED = 5;
 
+  /** A run survives a crash once it is staged, committed and flushed. */
+  private static final int COMMITTING_STEP_COUNT = 3;
+
   @TempDir Path root;
 
   @ParameterizedTest
@@ -103,7 +106,7 @@ final class SortedRunsTest {
           RocksDatabase database = new RocksDatabase(copy, options, error -> {})) {
         new RunInstaller(database);
         try (StoreView view = database.openView()) {
-          buildModel(stepCount > RunInstaller.Step.FLUSH.ordinal() ? 20 : 10).assertMatches(view);
+          buildModel(stepCount >= COMMITTING_STEP_COUNT ? 20 : 10).assertMatches(view);
         }
       }
       assertThat(readStagedFiles(copy)).isEmpty();
@@ -117,7 +120,7 @@ final class SortedRunsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void committedRunThatIsMissingOrCorruptIsDamage(boolean isMissing) throws Exception {
-    Path copy = copyStoreAfterSteps(RunInstaller.Step.INGEST.ordinal());
+    Path copy = copyStoreAfterSteps(COMMITTING_STEP_COUNT);
     Path stagedFile = readStagedFiles(copy).keySet().iterator().next();
     byte[] bytes = Files.readAllBytes(stagedFile);
     Files.delete(stagedFile);

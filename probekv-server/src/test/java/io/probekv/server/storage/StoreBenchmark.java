@@ -126,10 +126,10 @@ final class StoreBenchmark {
     while (entries.hasRemaining()) {
       int keyLength = Byte.toUnsignedInt(entries.get());
       int valueLength = Byte.toUnsignedInt(entries.get());
-      int offset = entries.position();
+      int offset = entries.arrayOffset() + entries.position();
       writer.put(
           entries.array(), offset, keyLength, entries.array(), offset + keyLength, valueLength);
-      entries.position(offset + keyLength + valueLength);
+      entries.position(entries.position() + keyLength + valueLength);
     }
   }
 

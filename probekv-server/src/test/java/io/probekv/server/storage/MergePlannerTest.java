@@ -1,0 +1,93 @@
+package io.probekv.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.core.storage.KeyRange;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class MergePlannerTest {
+  private static final long MIB = 1 << 20;
+  private static final long GIB = 1 << 30;
+  private static final int MAX_LEVEL = RocksOptions.LEVEL_COUNT - 1;
+
+  @Test
+  void terabyteOfNewKeysIsRewrittenFourTimesAndHasFewRuns() {
+    List<SortedRun> runs = new ArrayList<>();
+    long rewrittenBytes = 0;
+    int runCount = 8192;
+    for (int i = 0; i < runCount; i++) {
+      runs.add(0, createRun(runs.isEmpty() ? MAX_LEVEL : runs.get(0).level() - 1, 128 * MIB, 1));
+      for (RunMerge merge = planTierMerge(runs); merge != null; merge = planTierMerge(runs)) {
+        List<SortedRun> inputs = runs.stream().filter(merge::includesRun).toList();
+        rewrittenBytes += SortedRun.sumSizes(inputs);
+        runs.set(runs.indexOf(inputs.get(0)), createRun(merge.outputLevel, SortedRun.sumSizes(inputs), 1));
+        runs.removeAll(inputs);
+      }
+      assertThat(runs).as("seven runs of each of four sizes, and one larger").hasSizeLessThanOrEqualTo(29);
+    }
+    assertThat(rewrittenBytes).isEqualTo(4 * runCount * 128 * MIB);
+  }
+
+  @Test
+  void secondMergeStaysAboveTheInputsOfTheFirst() {
+    List<SortedRun> runs = new ArrayList<>();
+    IntStream.range(30, 38).forEach(level -> runs.add(createRun(level, 128 * MIB, 1)));
+    IntStream.range(40, 48).forEach(level -> runs.add(createRun(level, 1024 * GIB, 64)));
+    RunMerge first = planTierMerge(runs.subList(8, 16));
+
+    RunMerge second = new MergePlanner(runs, MAX_LEVEL, 100 * GIB).planTierMerge(8, List.of(first));
+
+    assertThat(runs.stream().filter(second::includesRun)).isEqualTo(runs.subList(0, 8));
+    assertThat(second.outputLevel).isEqualTo(39);
+  }
+
+  @Test
+  void mergeThatCannotBeDividedWaitsForDiskSpace() {
+    List<SortedRun> runs = IntStream.range(40, 48).mapToObj(level -> createRun(level, 128 * MIB, 1)).toList();
+
+    assertThat(new MergePlanner(runs, MAX_LEVEL, GIB).planTierMerge(8, List.of())).isNull();
+    assertThat(new MergePlanner(runs, MAX_LEVEL, GIB).planTierMerge(4, List.of())).isNotNull();
+  }
+
+  @Test
+  void fullMergeOfALargeStoreFirstDividesTheNewestRuns() {
+    SortedRun oldest = createRun(47, 100 * GIB, 1600);
+    MergePlanner planner = new MergePlanner(List.of(createRun(45, MIB, 1), createRun(46, GIB, 1), oldest), MAX_LEVEL, 40 * GIB);
+    KeyRange range = RunMerge.ALL_KEYS;
+
+    RunMerge division = planner.planDividingMerge(range);
+
+    assertThat(division.includesRun(oldest)).isFalse();
+    List<SortedRun> dividedRuns = List.of(createRun(46, GIB, (int) (GIB / division.outputFileBytes)), oldest);
+    MergePlanner next = new MergePlanner(dividedRuns, MAX_LEVEL, 40 * GIB);
+    assertThat(next.planDividingMerge(range)).isNull();
+    assertThat(next.planFullMerge(46, range).planStep(dividedRuns, next.computeStepBytes()).inputBytes()).isBetween(8 * GIB, 10 * GIB);
+  }
+
+  private static RunMerge planTierMerge(List<SortedRun> runs) {
+    return new MergePlanner(runs, MAX_LEVEL, Long.MAX_VALUE).planTierMerge(8, List.of());
+  }
+
+  /** The files divide all keys evenly. */
+  private static SortedRun createRun(int level, long sizeBytes, int fileCount) {
+    int keysPerFile = Integer.MAX_VALUE / fileCount;
+    return new SortedRun(
+        level,
+        IntStream.range(0, fileCount)
+            .mapToObj(
+                index ->
+                    new SortedRun.TableFile(
+                        level + "-" + index,
+                        sizeBytes / fileCount,
+                        ByteBuffer.allocate(Integer.BYTES).putInt(index * keysPerFile).array(),
+                        ByteBuffer.allocate(Integer.BYTES).putInt((index + 1) * keysPerFile - 1).array(),
+                        1,
+                        0,
+                        0))
+            .toList());
+  }
+}
