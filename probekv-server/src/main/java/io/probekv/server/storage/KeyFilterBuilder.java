@@ -27,7 +27,6 @@ final class KeyFilterBuilder implements AutoCloseable {
   private static final int STALE_FACTOR = 4;
 
   private static final int HEADROOM_FACTOR = 2;
-  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final KeyFilter filter;
   private final KeyFilter.Adder adder;
@@ -44,7 +43,7 @@ final class KeyFilterBuilder implements AutoCloseable {
   private final double initialEntryCount;
   private final long initialFileBytes;
   private LongConsumer onGarbageFound;
-  private long nextCheckNanos = System.nanoTime();
+  private int lastCheckedIndex;
   private boolean isAwaitingReset;
   private volatile boolean isClosed;
 
@@ -96,8 +95,7 @@ final class KeyFilterBuilder implements AutoCloseable {
       scanSection(incompleteSections.element());
       return true;
     }
-    if (!isAwaitingReset && System.nanoTime() - nextCheckNanos >= 0) {
-      nextCheckNanos = System.nanoTime() + CHECK_INTERVAL.toNanos();
+    if (!isAwaitingReset) {
       resetStaleSection();
     }
     return false;
@@ -133,7 +131,6 @@ final class KeyFilterBuilder implements AutoCloseable {
     adder.flushKeys();
     filter.markComplete(index);
     scannedKeyCounts[index] = filter.getKeyCount(index);
-    nextCheckNanos = System.nanoTime();
     if (incompleteSections.isEmpty()) {
       double liveFraction = Arrays.stream(scannedKeyCounts).sum() / (initialEntryCount + 1);
       onGarbageFound.accept((long) (initialFileBytes * Math.max(0, 1 - liveFraction)));
@@ -141,19 +138,20 @@ final class KeyFilterBuilder implements AutoCloseable {
     }
   }
 
+  /** An estimate seeks every run, so it examines only one section that has grown. */
   private void resetStaleSection() {
-    for (int index = 0; index < KeyFilter.SECTION_COUNT; index++) {
+    for (int i = 0; i < KeyFilter.SECTION_COUNT; i++) {
+      lastCheckedIndex = (lastCheckedIndex + 1) % KeyFilter.SECTION_COUNT;
+      int index = lastCheckedIndex;
       int filterCount = filter.getFilterCount(index);
       long keyCount = filter.getKeyCount(index);
-      if (filterCount < 2 && !filter.isOverfilled(index)) {
-        continue;
-      }
-      if (keyCount > STALE_FACTOR * scannedKeyCounts[index]) {
+      if ((filterCount > 1 || filter.isOverfilled(index))
+          && keyCount > STALE_FACTOR * scannedKeyCounts[index]) {
         long liveCount = Math.min(keyCount, estimateKeyCount(index));
         if (filterCount > MAX_FILTER_COUNT || keyCount > STALE_FACTOR * liveCount) {
           requestReset(index, HEADROOM_FACTOR * liveCount);
-          return;
         }
+        return;
       }
     }
   }

@@ -50,28 +50,28 @@ class KeyFilterTest {
   @Test
   @Timeout(120)
   void storeForgetsDeletedKeysAndKeepsTheOthers(@TempDir Path directory) throws Exception {
-    int keyCount = 1_000_000;
     try (StorageFixture fixture = new StorageFixture(directory.resolve("data"), directory)) {
-      // One slot's keys outgrow the first filter of its section.
-      for (int first = 0; first < keyCount; first += KEY_COUNT) {
-        int[] indexes = IntStream.range(first, first + KEY_COUNT).toArray();
+      // Each batch replaces the previous one's keys, apart from the first 100, as expiry would.
+      for (int first = 0; first == 0 || countPassingSlotKeys(fixture, 100, 1100) > 10; first += KEY_COUNT) {
+        int firstIndex = first;
         fixture.writeBatch(
-            writer ->
-                IntStream.of(indexes).forEach(i -> writer.put(createSlotKey(i), new byte[1])));
+            writer -> {
+              writer.deleteRange(new KeyRange(createSlotKey(100), createSlotKey(Math.max(101, firstIndex))));
+              for (int index = firstIndex; index < firstIndex + KEY_COUNT; index++) {
+                writer.put(createSlotKey(index), new byte[1]);
+              }
+            });
+        assertThat(countPassingSlotKeys(fixture, 0, 100)).isEqualTo(100);
+        assertThat(countPassingSlotKeys(fixture, first, first + KEY_COUNT)).isEqualTo(KEY_COUNT);
       }
-      fixture.writeBatch(
-          writer -> writer.deleteRange(new KeyRange(createSlotKey(100), createSlotKey(keyCount))));
-
-      while (IntStream.range(100, 1100)
-              .filter(i -> fixture.store.mayContain(createSlotKey(i)))
-              .count()
-          > 10) {
-        assertThat(IntStream.range(0, 100))
-            .allMatch(i -> fixture.store.mayContain(createSlotKey(i)));
-        Thread.sleep(1);
-      }
-      assertThat(IntStream.range(0, 100)).allMatch(i -> fixture.store.mayContain(createSlotKey(i)));
+      assertThat(countPassingSlotKeys(fixture, 0, 100)).isEqualTo(100);
     }
+  }
+
+  private static long countPassingSlotKeys(StorageFixture fixture, int firstIndex, int endIndex) {
+    return IntStream.range(firstIndex, endIndex)
+        .filter(index -> fixture.store.mayContain(createSlotKey(index)))
+        .count();
   }
 
   private static byte[] createSlotKey(int index) {
