@@ -15,7 +15,9 @@ public interface Store {
   /** Reads a key, and may block on the disk. A loop calls it only to open a replica. */
   byte @Nullable [] get(byte[] key);
 
-  /** Returns false only if a user's {@code key} is absent. It costs a few cache misses of the CPU. */
+  /**
+   * Returns false only if a user's {@code key} is absent. It costs a few cache misses of the CPU.
+   */
   default boolean mayContain(byte[] key) {
     return true;
   }

@@ -50,7 +50,8 @@ final class ReadBatcher {
 
   private void submitReads(List<Supplier<Runnable>> reads, int batchSize) {
     for (int start = 0; start < reads.size(); start += batchSize) {
-      List<Supplier<Runnable>> batch = reads.subList(start, Math.min(reads.size(), start + batchSize));
+      List<Supplier<Runnable>> batch =
+          reads.subList(start, Math.min(reads.size(), start + batchSize));
       readThreads.execute(() -> runBatch(batch));
     }
   }

@@ -52,11 +52,14 @@ class KeyFilterTest {
   void storeForgetsDeletedKeysAndKeepsTheOthers(@TempDir Path directory) throws Exception {
     try (StorageFixture fixture = new StorageFixture(directory.resolve("data"), directory)) {
       // Each batch replaces the previous one's keys, apart from the first 100, as expiry would.
-      for (int first = 0; first == 0 || countPassingSlotKeys(fixture, 100, 1100) > 10; first += KEY_COUNT) {
+      for (int first = 0;
+          first == 0 || countPassingSlotKeys(fixture, 100, 1100) > 10;
+          first += KEY_COUNT) {
         int firstIndex = first;
         fixture.writeBatch(
             writer -> {
-              writer.deleteRange(new KeyRange(createSlotKey(100), createSlotKey(Math.max(101, firstIndex))));
+              writer.deleteRange(
+                  new KeyRange(createSlotKey(100), createSlotKey(Math.max(101, firstIndex))));
               for (int index = firstIndex; index < firstIndex + KEY_COUNT; index++) {
                 writer.put(createSlotKey(index), new byte[1]);
               }

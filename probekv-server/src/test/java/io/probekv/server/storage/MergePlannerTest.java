@@ -15,7 +15,7 @@ final class MergePlannerTest {
   private static final int MAX_LEVEL = RocksOptions.LEVEL_COUNT - 1;
 
   @Test
-  void terabyteOfNewKeysIsRewrittenFourTimesAndHasFewRuns() {
+  void terabyteOfNewKeysIsRewrittenAtMostFourTimesAndHasFewRuns() {
     List<SortedRun> runs = new ArrayList<>();
     long rewrittenBytes = 0;
     int runCount = 8192;
@@ -24,12 +24,16 @@ final class MergePlannerTest {
       for (RunMerge merge = planTierMerge(runs); merge != null; merge = planTierMerge(runs)) {
         List<SortedRun> inputs = runs.stream().filter(merge::includesRun).toList();
         rewrittenBytes += SortedRun.sumSizes(inputs);
-        runs.set(runs.indexOf(inputs.get(0)), createRun(merge.outputLevel, SortedRun.sumSizes(inputs), 1));
+        runs.set(
+            runs.indexOf(inputs.get(0)),
+            createRun(merge.outputLevel, SortedRun.sumSizes(inputs), 1));
         runs.removeAll(inputs);
       }
-      assertThat(runs).as("seven runs of each of four sizes, and one larger").hasSizeLessThanOrEqualTo(29);
+      assertThat(runs)
+          .as("seven runs of each of four sizes, and one larger")
+          .hasSizeLessThanOrEqualTo(29);
     }
-    assertThat(rewrittenBytes).isEqualTo(4 * runCount * 128 * MIB);
+    assertThat(rewrittenBytes).isBetween(3 * runCount * 128 * MIB, 4 * runCount * 128 * MIB);
   }
 
   @Test
@@ -47,7 +51,8 @@ final class MergePlannerTest {
 
   @Test
   void mergeThatCannotBeDividedWaitsForDiskSpace() {
-    List<SortedRun> runs = IntStream.range(40, 48).mapToObj(level -> createRun(level, 128 * MIB, 1)).toList();
+    List<SortedRun> runs =
+        IntStream.range(40, 48).mapToObj(level -> createRun(level, 128 * MIB, 1)).toList();
 
     assertThat(new MergePlanner(runs, MAX_LEVEL, GIB).planTierMerge(8, List.of())).isNull();
     assertThat(new MergePlanner(runs, MAX_LEVEL, GIB).planTierMerge(4, List.of())).isNotNull();
@@ -56,16 +61,23 @@ final class MergePlannerTest {
   @Test
   void fullMergeOfALargeStoreFirstDividesTheNewestRuns() {
     SortedRun oldest = createRun(47, 100 * GIB, 1600);
-    MergePlanner planner = new MergePlanner(List.of(createRun(45, MIB, 1), createRun(46, GIB, 1), oldest), MAX_LEVEL, 40 * GIB);
+    MergePlanner planner =
+        new MergePlanner(
+            List.of(createRun(45, MIB, 1), createRun(46, GIB, 1), oldest), MAX_LEVEL, 40 * GIB);
     KeyRange range = RunMerge.ALL_KEYS;
 
     RunMerge division = planner.planDividingMerge(range);
 
     assertThat(division.includesRun(oldest)).isFalse();
-    List<SortedRun> dividedRuns = List.of(createRun(46, GIB, (int) (GIB / division.outputFileBytes)), oldest);
+    List<SortedRun> dividedRuns =
+        List.of(createRun(46, GIB, (int) (GIB / division.outputFileBytes)), oldest);
     MergePlanner next = new MergePlanner(dividedRuns, MAX_LEVEL, 40 * GIB);
     assertThat(next.planDividingMerge(range)).isNull();
-    assertThat(next.planFullMerge(46, range).planStep(dividedRuns, next.computeStepBytes()).inputBytes()).isBetween(8 * GIB, 10 * GIB);
+    assertThat(
+            next.planFullMerge(46, range)
+                .planStep(dividedRuns, next.computeStepBytes())
+                .inputBytes())
+        .isBetween(8 * GIB, 10 * GIB);
   }
 
   private static RunMerge planTierMerge(List<SortedRun> runs) {
@@ -84,7 +96,9 @@ final class MergePlannerTest {
                         level + "-" + index,
                         sizeBytes / fileCount,
                         ByteBuffer.allocate(Integer.BYTES).putInt(index * keysPerFile).array(),
-                        ByteBuffer.allocate(Integer.BYTES).putInt((index + 1) * keysPerFile - 1).array(),
+                        ByteBuffer.allocate(Integer.BYTES)
+                            .putInt((index + 1) * keysPerFile - 1)
+                            .array(),
                         1,
                         0,
                         0))

@@ -156,7 +156,10 @@ public final class ShardData {
     return true;
   }
 
-  /** Caches those of {@code keys} that the store is known to lack, and that fit in the cache. Returns the others. */
+  /**
+   * Caches those of {@code keys} that the store is known to lack, and that fit in the cache.
+   * Returns the others.
+   */
   public List<Key> findUncachedKeys(List<Key> keys) {
     List<Key> uncachedKeys = new ArrayList<>(0);
     for (int i = 0; i < keys.size(); i++) {
