@@ -70,7 +70,7 @@ final class DirectLocks {
     if (leader == null
         || !leader.isResponsive()
         || !leader.isWritable()
-        || leader.getAddress().equals(coordinator.getAddress())) {
+        || leader.equals(coordinator)) {
       return false;
     }
     leader.send(
