@@ -1,5 +1,6 @@
 package io.probekv.server.storage;
 
+import org.rocksdb.MutableColumnFamilyOptions;
 import io.probekv.core.storage.DamagedStorageException;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreKeys;
@@ -50,6 +51,8 @@ final class RocksDatabase implements AutoCloseable {
   static final int STORE_GROUP_ID = -1;
 
   private static final int KEYS_PER_CLOCK_READ = 64;
+  static final KeyRange ALL_METADATA = KeyRange.ofPrefix(new byte[] {StoreKeys.METADATA_PREFIX});
+
   private static final long MIN_RECLAIMED_BYTES = 256 << 10;
   private static final long MAX_STALL_DELAY_MS = 1000;
 
@@ -274,7 +277,32 @@ final class RocksDatabase implements AutoCloseable {
   }
 
   boolean isWorthCompacting(KeyRange range) {
-    return estimateFileBytes(range) >= MIN_RECLAIMED_BYTES;
+    // The estimate omits blob files.
+    return estimateFileBytes(range) >= MIN_RECLAIMED_BYTES
+        || (range.start()[0] == StoreKeys.METADATA_PREFIX
+            && readProperty("rocksdb.live-blob-file-size") >= MIN_RECLAIMED_BYTES);
+  }
+
+  /** Returns false if the disk is full. */
+  boolean setMetadataOptions(MutableColumnFamilyOptions changes) {
+    try {
+      database.setOptions(metadataFamily, changes);
+      return true;
+    } catch (RocksDBException e) {
+      // A failure to save the options may lack the cause's code.
+      if (!String.valueOf(e.getMessage()).contains("No space left")) {
+        rethrowUnlessFull(e);
+      }
+      return false;
+    }
+  }
+
+  List<Path> listBlobFiles() {
+    try {
+      return BlobFiles.listFiles(database, getDirectory());
+    } catch (RocksDBException e) {
+      throw convertError(e);
+    }
   }
 
   /** Returns false if the disk has too little space, or if {@code compaction} is cancelled. */

@@ -33,6 +33,7 @@ public final class ServerStorage implements Closeable {
   private final SharedLog log;
   private final ThreadedLogDriver driver;
   private final RocksStore store;
+  private final BlobCollector blobCollector;
   private final ShardSizeMonitor shardSizes;
   private boolean damaged;
 
@@ -60,9 +61,11 @@ public final class ServerStorage implements Closeable {
       resources.push(files::close);
       files.checkLastSegment();
       boolean logExists = files.listSegments().length > 0;
+      StoreFiles.Manifest manifest = checkStore(logExists);
       StoreScrubber scrubber =
           new StoreScrubber(
-              checkStore(logExists).tableFiles(),
+              manifest.tableFiles(),
+ manifest.blobFiles(),
               StoreScrubber.STARTUP_BUDGET_BYTES,
               this::reportFailure);
       // An existing store is opened last, so that damaged state is quarantined unchanged.
@@ -100,6 +103,8 @@ public final class ServerStorage implements Closeable {
             meters,
             this::reportFailure);
     resources.push(store::close);
+    blobCollector = new BlobCollector(database, this::reportFailure);
+    resources.push(blobCollector::close);
     deleteTemporaryKeys(store.openHandle(Runnable::run));
     shardSizes = new ShardSizeMonitor(database, this::reportFailure);
     resources.push(shardSizes::close);
@@ -164,6 +169,7 @@ public final class ServerStorage implements Closeable {
   public void setClusterVersion(int clusterVersion) {
     if (clusterVersion >= ClusterVersions.THIRD) {
       store.enableSortedRuns();
+      blobCollector.enableBlobFiles();
     }
   }
 

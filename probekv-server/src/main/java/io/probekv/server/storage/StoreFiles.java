@@ -40,8 +40,8 @@ final class StoreFiles {
   private static final Pattern DATABASE_ID_FIELD =
       Pattern.compile("\\x81\\x40\\x24([0-9a-f-]{36})");
 
-  /** The sequence number and the table files with which a store would open. */
-  record Manifest(long sequence, List<LiveFileMetaData> tableFiles) {}
+  /** The sequence number and the files with which a store would open. */
+  record Manifest(long sequence, List<LiveFileMetaData> tableFiles, List<Path> blobFiles) {}
 
   private StoreFiles() {}
 
@@ -56,7 +56,7 @@ final class StoreFiles {
           throw new DamagedStorageException("the store has table files but no CURRENT file");
         }
       }
-      return new Manifest(0, List.of());
+      return new Manifest(0, List.of(), List.of());
     }
     checkRecordTypes(directory);
     try (Options options = new Options();
@@ -77,7 +77,14 @@ final class StoreFiles {
                       new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, familyOptions))
                   : families,
               new ArrayList<>())) {
-        return new Manifest(database.getLatestSequenceNumber(), database.getLiveFilesMetaData());
+        List<Path> blobFiles = BlobFiles.listFiles(database, directory);
+        for (Path file : blobFiles) {
+          if (!Files.exists(file)) {
+            throw new DamagedStorageException("the blob file " + file + " is missing");
+          }
+        }
+        return new Manifest(
+            database.getLatestSequenceNumber(), database.getLiveFilesMetaData(), blobFiles);
       }
     } catch (RocksDBException e) {
       throw RocksDatabase.convertError(e);

@@ -25,6 +25,7 @@ final class StoreScrubber implements AutoCloseable {
   private static final Duration PASS_INTERVAL = Duration.ofDays(1);
 
   private final ArrayDeque<LiveFileMetaData> pendingFiles = new ArrayDeque<>();
+  private final ArrayDeque<Path> pendingBlobFiles = new ArrayDeque<>();
 
   private final StorageThread thread;
   private long nextFileNanos = System.nanoTime();
@@ -35,8 +36,12 @@ final class StoreScrubber implements AutoCloseable {
    * damage to {@code onFailure}.
    */
   StoreScrubber(
-      List<LiveFileMetaData> tableFiles, long startupBudgetBytes, Consumer<Throwable> onFailure) {
-    startPass(tableFiles);
+      List<LiveFileMetaData> tableFiles, List<Path> blobFiles, long startupBudgetBytes, Consumer<Throwable> onFailure) {
+    startPass(tableFiles, blobFiles);
+    for (long verifiedBytes = 0;
+        verifiedBytes < startupBudgetBytes / 2 && !pendingBlobFiles.isEmpty(); ) {
+      verifiedBytes += BlobFiles.verifyFile(pendingBlobFiles.remove());
+    }
     for (long verifiedBytes = 0; verifiedBytes < startupBudgetBytes && !pendingFiles.isEmpty(); ) {
       verifiedBytes += verifyNextFile();
     }
@@ -54,16 +59,18 @@ final class StoreScrubber implements AutoCloseable {
   }
 
   private boolean runCycle(RocksDatabase database) {
-    if (pendingFiles.isEmpty() && System.nanoTime() - nextPassNanos >= 0) {
-      startPass(database.listTableFiles());
+    boolean hasPendingFiles = !pendingFiles.isEmpty() || !pendingBlobFiles.isEmpty();
+    if (!hasPendingFiles && System.nanoTime() - nextPassNanos >= 0) {
+      startPass(database.listTableFiles(), database.listBlobFiles());
     }
-    if (!pendingFiles.isEmpty() && System.nanoTime() - nextFileNanos >= 0) {
+    if (hasPendingFiles && System.nanoTime() - nextFileNanos >= 0) {
       verifyNextFile();
     }
     return false;
   }
 
-  private void startPass(List<LiveFileMetaData> tableFiles) {
+  private void startPass(List<LiveFileMetaData> tableFiles, List<Path> blobFiles) {
+    pendingBlobFiles.addAll(blobFiles);
     nextPassNanos = System.nanoTime() + PASS_INTERVAL.toNanos();
     tableFiles.stream()
         .sorted(Comparator.comparingLong(LiveFileMetaData::largestSeqno).reversed())
@@ -72,10 +79,16 @@ final class StoreScrubber implements AutoCloseable {
 
   /** Returns the size of the verified file in bytes. */
   private long verifyNextFile() {
-    LiveFileMetaData file = pendingFiles.remove();
-    StoreFiles.verifyTable(Path.of(file.path(), file.fileName()));
+    long sizeBytes;
+    if (pendingFiles.isEmpty()) {
+      sizeBytes = BlobFiles.verifyFile(pendingBlobFiles.remove());
+    } else {
+      LiveFileMetaData file = pendingFiles.remove();
+      StoreFiles.verifyTable(Path.of(file.path(), file.fileName()));
+      sizeBytes = file.size();
+    }
     nextFileNanos =
-        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(1000 * file.size() / BYTES_PER_SECOND);
-    return file.size();
+        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(1000 * sizeBytes / BYTES_PER_SECOND);
+    return sizeBytes;
   }
 }

@@ -1,0 +1,34 @@
+# The feed copies a commit's bytes, and a lease keeps only what is unsaved
+
+**Problem.** Each replica decoded a commit's writes, built a second list without stripes and floors, and encoded it. The entry then lived
+as four objects until the checkpoint sorted and encoded it again. A read with a prefix decoded every write, and inserted each entry into a tree.
+
+## Change
+
+The loop appends an entry in its stored form to a chunk buffer, through the write cursor. The checkpoint copies the buffer. Commits with
+logical writes, a long wait or over 4 KiB still take the general path into the same buffer.
+
+Chunks are no longer sorted. Readers of 1.1.0 need only that the last entry has the highest timestamp, so that one is moved to the end.
+The stored format is therefore the same, and needs no cluster version.
+
+| Alternative, not built | Why not |
+|---|---|
+| Keep a reference to the `WriteList`, and encode off the loop | The collector would copy three objects a commit, and a leader would encode twice. |
+| Point into the Raft log | The log has aborted prepares, is shared by all shards, and is not in a snapshot. |
+
+Shares of the servers' CPU samples at 8,000 payments a second, from one profile each. Other changes lie between the two, and the first was saturated.
+
+| Thread | Before | After |
+|---|---|---|
+| Loop | 2.0% | 1.5% |
+| Read threads | 1.2% | 0.6% |
+| Store writer | 0.7% | 0.1% |
+
+## Leases
+
+A lease kept an hour of commits, whatever its backup had saved: 1.9 GB a copy after 230 s in an earlier study. A backup now sends the timestamp
+that it has synced with each read, and the lease's renewal logs it once a minute, so no log entry is added. A replica drops a segment that every
+lease has saved and that is older than the retention and than 60 s. The feed of a current backup is thus about two minutes instead of 60.
+`FeedRetentionTest` checks that a saved commit goes, and that an unsaved one survives a restart.
+
+The cost is that an older copy of a backup directory can no longer resume within the hour. It is refused with the gap.
