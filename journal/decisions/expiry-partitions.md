@@ -53,7 +53,19 @@ The sweeper remains for values written before cluster version 3, and for those t
 
 ## Gain
 
-GAIN
+`3813f5c5`, with sorted runs, ran alternately with partitions turned off and on, on 12 cores of an idle machine: 4,000 closed-loop clients, 20,000 wallets, a TTL of 10 s,
+27 s of warm-up and 15 s measured. The vCPUs waited 0.2 to 1.3 s for the host.
+
+| | Payments/s | Server CPU, µs a payment |
+|---|---|---|
+| Sweeper | 48,338, 54,309, 43,425 | 220, 163, 235 |
+| Partitions | 112,045, 119,728, 88,328 | 88, 79, 90 |
+
+**All six audits failed.** In that commit the feed's prefix filter dropped writes, after a merge had changed what `WriteList.select` takes. Both sides therefore
+sent the consumer too little. Audits pass before that merge and since `7bafcb22`. A TTL of 10 s favours partitions, because the sweeper then scans more accounts for each record.
+
+With leveled compaction, in the run of the first table, the read threads stayed at 5 µs, but compaction rose from at most 26 µs to 29 to 45: the store
+compacted each deleted range at once. It now counts a dropped partition as garbage, and merges when that is half of the store.
 
 ## Costs
 

@@ -24,6 +24,15 @@ Shares of the servers' CPU samples at 8,000 payments a second, from one profile 
 | Read threads | 1.2% | 0.6% |
 | Store writer | 0.7% | 0.1% |
 
+## Blob files
+
+Leveled compaction of the metadata rewrote the chunks, and was 6.3% of the servers' samples at 12,000 payments a second. Values from 8 KiB on now go to blob
+files at the flush, and compaction moves only their keys. In the same run with them, those compactions were 0.2% of the samples and flushes rose from 0.5 to 1.2%: about 9 µs a payment less. That is one profile each.
+
+Blob files needed three things that tables had: verification, a place in the size metric, and a bound on garbage. RocksDB's collector rewrites the oldest quarter
+of the files at every compaction, which for a queue are the next to be deleted. `BlobCollector` turns it on only while half of the bytes are garbage, as when
+a quiet shard's chunks outlive those of a replica that has left. A shard with under about 400 commits a second has smaller chunks, which stay in tables.
+
 ## Leases
 
 A lease kept an hour of commits, whatever its backup had saved: 1.9 GB a copy after 230 s in an earlier study. A backup now sends the timestamp

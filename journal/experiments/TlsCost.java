@@ -5,15 +5,31 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.File;
 import java.lang.management.ManagementFactory;
 
-/** Prints the CPU time of mutual TLS 1.3 handshakes and records. Usage: TlsCost PROVIDER TLS_DIRECTORY */
+/**
+ * Prints the CPU time of mutual TLS 1.3 handshakes and records. Usage: TlsCost PROVIDER
+ * TLS_DIRECTORY
+ */
 public class TlsCost {
   public static void main(String[] arguments) throws Exception {
     SslProvider provider = SslProvider.valueOf(arguments[0]);
     File authority = new File(arguments[1], "ca.crt");
     File certificate = new File(arguments[1], "tls.crt");
     File key = new File(arguments[1], "tls.key");
-    SslContext accept = SslContextBuilder.forServer(certificate, key).sslProvider(provider).trustManager(authority).clientAuth(ClientAuth.OPTIONAL).protocols("TLSv1.3").build();
-    SslContext dial = SslContextBuilder.forClient().sslProvider(provider).keyManager(certificate, key).trustManager(authority).protocols("TLSv1.3").endpointIdentificationAlgorithm(null).build();
+    SslContext accept =
+        SslContextBuilder.forServer(certificate, key)
+            .sslProvider(provider)
+            .trustManager(authority)
+            .clientAuth(ClientAuth.OPTIONAL)
+            .protocols("TLSv1.3")
+            .build();
+    SslContext dial =
+        SslContextBuilder.forClient()
+            .sslProvider(provider)
+            .keyManager(certificate, key)
+            .trustManager(authority)
+            .protocols("TLSv1.3")
+            .endpointIdentificationAlgorithm(null)
+            .build();
     var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
     EmbeddedChannel client = null;
     EmbeddedChannel server = null;
@@ -31,7 +47,8 @@ public class TlsCost {
       }
       System.out.printf("handshake %d us; ", serverNanos / 100_000);
     }
-    System.out.println(server.pipeline().get(SslHandler.class).engine().getSession().getCipherSuite());
+    System.out.println(
+        server.pipeline().get(SslHandler.class).engine().getSession().getCipherSuite());
     for (int size : new int[] {200, 2000, 16000}) {
       for (int round = 0; round < 4; round++) {
         long startNanos = threads.getCurrentThreadCpuTime();
@@ -41,7 +58,11 @@ public class TlsCost {
           transferRecords(client, server);
           ReferenceCountUtil.release(server.readInbound());
         }
-        System.out.printf("%d B: %.1f us %d B allocated; ", size, (threads.getCurrentThreadCpuTime() - startNanos) / 30e6, (threads.getCurrentThreadAllocatedBytes() - startBytes) / 30_000);
+        System.out.printf(
+            "%d B: %.1f us %d B allocated; ",
+            size,
+            (threads.getCurrentThreadCpuTime() - startNanos) / 30e6,
+            (threads.getCurrentThreadAllocatedBytes() - startBytes) / 30_000);
       }
       System.out.println();
     }

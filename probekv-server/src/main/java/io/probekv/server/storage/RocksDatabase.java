@@ -1,6 +1,5 @@
 package io.probekv.server.storage;
 
-import org.rocksdb.MutableColumnFamilyOptions;
 import io.probekv.core.storage.DamagedStorageException;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreKeys;
@@ -30,6 +29,7 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;

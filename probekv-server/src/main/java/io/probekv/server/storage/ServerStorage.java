@@ -65,7 +65,7 @@ public final class ServerStorage implements Closeable {
       StoreScrubber scrubber =
           new StoreScrubber(
               manifest.tableFiles(),
- manifest.blobFiles(),
+              manifest.blobFiles(),
               StoreScrubber.STARTUP_BUDGET_BYTES,
               this::reportFailure);
       // An existing store is opened last, so that damaged state is quarantined unchanged.

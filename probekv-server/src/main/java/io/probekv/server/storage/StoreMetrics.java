@@ -26,7 +26,11 @@ final class StoreMetrics {
       MeterRegistry meters) {
     this.meters = meters;
     addGauge(
-        "probekv.store.size", BYTES, () -> database.readProperty("rocksdb.total-sst-files-size") + database.readProperty("rocksdb.total-blob-file-size"));
+        "probekv.store.size",
+        BYTES,
+        () ->
+            database.readProperty("rocksdb.total-sst-files-size")
+                + database.readProperty("rocksdb.total-blob-file-size"));
     addGauge(
         "probekv.store.memtable",
         BYTES,

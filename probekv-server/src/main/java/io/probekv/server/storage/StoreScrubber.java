@@ -36,7 +36,10 @@ final class StoreScrubber implements AutoCloseable {
    * damage to {@code onFailure}.
    */
   StoreScrubber(
-      List<LiveFileMetaData> tableFiles, List<Path> blobFiles, long startupBudgetBytes, Consumer<Throwable> onFailure) {
+      List<LiveFileMetaData> tableFiles,
+      List<Path> blobFiles,
+      long startupBudgetBytes,
+      Consumer<Throwable> onFailure) {
     startPass(tableFiles, blobFiles);
     for (long verifiedBytes = 0;
         verifiedBytes < startupBudgetBytes / 2 && !pendingBlobFiles.isEmpty(); ) {
