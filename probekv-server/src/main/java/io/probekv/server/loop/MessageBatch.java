@@ -5,9 +5,13 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Messages and tasks for one loop, in the order in which they were added. */
 final class MessageBatch {
+  /** What more messages need would leave the CPU's cache again before their delivery. */
+  private static final int PREFETCH_ITEM_COUNT = 32;
+
   private final List<Object> items = new ArrayList<>();
   private final IntArrayList senderIds = new IntArrayList();
   private final LongArrayList epochIds = new LongArrayList();
@@ -32,19 +36,21 @@ final class MessageBatch {
     return items.isEmpty();
   }
 
-  /** Returns the messages and tasks, which the caller must not modify. */
-  List<?> getItems() {
-    return items;
-  }
-
   /**
    * Delivers the current items and removes them. Items added meanwhile stay for the next call. It
-   * drops a message that was added in another cluster epoch than that of {@code loop}.
+   * drops a message that was added in another cluster epoch than that of {@code loop}. {@code
+   * prefetcher} sees each group of items just before its delivery.
    */
   void deliverTo(
-      ServerLoop loop, ServerLoop.MessageHandler receiver, ServerLoop.MessageHandler network) {
+      ServerLoop loop,
+      ServerLoop.MessageHandler receiver,
+      ServerLoop.MessageHandler network,
+      Consumer<List<?>> prefetcher) {
     int itemCount = items.size();
     for (int i = 0; i < itemCount; i++) {
+      if (i % PREFETCH_ITEM_COUNT == 0) {
+        prefetcher.accept(items.subList(i, Math.min(itemCount, i + PREFETCH_ITEM_COUNT)));
+      }
       int senderId = senderIds.getInt(i);
       if (senderId == 0) {
         ((Runnable) items.get(i)).run();

@@ -171,7 +171,7 @@ public final class ServerLoop implements Loop, Executor {
     this.receiver = receiver;
   }
 
-  /** Sets the function that sees each batch of messages and tasks just before its delivery. */
+  /** Sets the function that sees each group of messages and tasks just before its delivery. */
   public void attachPrefetcher(Consumer<List<?>> prefetcher) {
     this.prefetcher = prefetcher;
   }
@@ -451,8 +451,7 @@ public final class ServerLoop implements Loop, Executor {
   }
 
   private void deliverBatch(MessageBatch batch) {
-    prefetcher.accept(batch.getItems());
-    batch.deliverTo(this, receiver, network);
+    batch.deliverTo(this, receiver, network, prefetcher);
   }
 
   private static void runQueuedTasks(ArrayDeque<Runnable> tasks) {
