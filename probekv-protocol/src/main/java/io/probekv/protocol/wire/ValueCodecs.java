@@ -152,6 +152,7 @@ final class ValueCodecs {
     }
   }
 
+  @SuppressWarnings("MixedMutabilityReturnType") // Only a reader that shares its buffer allows it.
   static List<?> readList(TypeCodec element, WireReader input) {
     int count = input.readCount();
     if (count == 0 && input.isBufferShared()) {

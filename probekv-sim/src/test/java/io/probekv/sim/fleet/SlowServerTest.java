@@ -100,7 +100,7 @@ class SlowServerTest {
       FleetFault fault, int faultStartMs, int cacheKib) {
     FleetOptions options = new FleetOptions(3);
     options.maxSlowdown = 1;
-    options.cacheBytes = cacheKib << 10;
+    options.cacheBytes = (long) cacheKib << 10;
     SimFleet fleet = new SimFleet(options, UNIFORM_ACCOUNTS, Map.of());
     fleet.setPaymentRate(300);
     // An account can miss the cache only after it was written and evicted.

@@ -33,12 +33,6 @@ public final class ValueTable {
    */
   private static final double MAX_INDEX_LOAD = 0.92;
 
-  /**
-   * The movable views are replaced this often, which keeps them in the young generation. Storing a
-   * reference in an old object costs a memory fence, which waits for every missed store before it.
-   */
-  private static final int VIEW_LIFETIME_LOOKUPS = 1024;
-
   /** Any counter, or 15 bytes without a TTL. */
   private static final int MAX_SMALL_FIELD_BYTES = ValueFields.STORED_HEADER_BYTES + 16;
 
@@ -59,10 +53,9 @@ public final class ValueTable {
   private final UndoLog undoLog;
   private final Evictor evictor;
   private final KeyPrefetcher prefetcher;
-  private TableEntry entry = new TableEntry();
-  private TableEntry copy = new TableEntry();
-  private NewValue newValue = new NewValue();
-  private int lookupCount;
+  private final TableEntry entry = new TableEntry();
+  private final TableEntry copy = new TableEntry();
+  private final NewValue newValue = new NewValue();
 
   /** The index cell of the current entry, or -1 if the last lookup failed. */
   private int cell;
@@ -161,11 +154,6 @@ public final class ValueTable {
 
   /** Makes the entry of {@code key} current. It is valid until the next call of this table. */
   @Nullable TableEntry findEntry(KeyView key) {
-    if (++lookupCount % VIEW_LIFETIME_LOOKUPS == 0) {
-      entry = new TableEntry();
-      copy = new TableEntry();
-      newValue = new NewValue();
-    }
     int hash = key.getKeyHash();
     for (cell = index.findFirst(hash); cell >= 0; cell = index.findNext(hash, cell)) {
       if (rings.moveEntry(entry, index.getId(cell)).hasKeyBytes(key)) {
