@@ -1,5 +1,7 @@
 # Permits for wide transactions
 
+The marks of wide writes and the leases of several permits were later replaced by [a pool for large transactions](cycle-lifetime.md).
+
 All figures are simulated, with one run a cell. "Before" is `8f122c5`.
 
 ## Problem

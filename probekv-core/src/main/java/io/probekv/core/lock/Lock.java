@@ -82,18 +82,14 @@ public final class Lock {
   }
 
   /**
-   * Returns whether one of its first readers, other than {@code writer}, is large and waits for a
-   * lock in order to write.
+   * Returns whether one of its first readers, other than {@code requester}, is large and waits for
+   * a lock of this table.
    */
-  public boolean hasBlockedLargeReader(LockOwner writer) {
+  public boolean hasBlockedLargeReader(LockOwner requester) {
     int holdId = holds.hasReaders(id) ? holds.getFirstHold(id) : NONE;
     for (int i = 0; i < MAX_FEW_HOLDERS && holdId != NONE; i++, holdId = holds.getNext(holdId)) {
       LockOwner reader = holds.getOwner(holdId);
-      Waiter waiter = reader.firstWaiter;
-      if (reader != writer
-          && waiter != null
-          && waiter.mode != LockMode.SHARED
-          && reader.hasFlag(LockOwner.Flag.LARGE)) {
+      if (reader != requester && reader.hasWaiters() && reader.hasFlag(LockOwner.Flag.LARGE)) {
         return true;
       }
     }

@@ -17,8 +17,8 @@ class MixRecoveryTest {
   void groupTransfersBehindAnIdempotencyRecordRecoverFromAPause(boolean isExplicit) {
     command.mix.locksRecord = true;
     command.isExplicit = isExplicit;
-    command.rates = Collections.nCopies(6, isExplicit ? 400 : 800);
-    command.pausesMsBySecond = Map.of(2, 300);
+    command.rates = Collections.nCopies(6, isExplicit ? 600 : 800);
+    command.pausesMsBySecond = Map.of(2, isExplicit ? 400 : 300);
 
     List<MixCommand.Second> seconds = command.measureSeconds();
 

@@ -88,6 +88,26 @@ class LargeAdmissionTest {
     assertThat(fixture.simulator.getNowMs() - startMs).isLessThan(1200);
   }
 
+  @Test
+  void largeReadersThatPileUpAreLimitedBeforeAnyWrites() {
+    fixture.beginHolder(Arrays.copyOf(keys, SHARD_COUNT));
+    for (ScriptedTransaction reader : beginTransactions(10)) {
+      reader.lockShared(keys);
+      fixture.simulator.runForMs(20);
+    }
+
+    // Two show the conflict, and the third gets the only permit.
+    assertThat(
+            fixture
+                .cluster
+                .getLeader(1)
+                .getShard(1)
+                .getLockTable()
+                .findLock(keys[SHARD_COUNT])
+                .getHoldCount())
+        .isEqualTo(3);
+  }
+
   private void runDeadlock() {
     List<ScriptedTransaction> readers = beginTransactions(2);
     readers.forEach(reader -> fixture.awaitGrant(reader.lockShared(keys)));

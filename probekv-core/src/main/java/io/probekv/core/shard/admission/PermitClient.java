@@ -181,8 +181,7 @@ public final class PermitClient {
   }
 
   /**
-   * Notes that the large {@code txnId} writes a key that another has read, which waits to write
-   * too.
+   * Notes that the large {@code txnId} requests a key of another large reader, which is blocked.
    */
   void recordLargeConflict(TxnId txnId) {
     largeLimitedUntilMs = loop.getMonotonicMs() + CongestedKeys.TTL_MS;
@@ -289,8 +288,8 @@ public final class PermitClient {
     }
     for (Requester requester : admitted.values()) {
       long elapsedMs = nowMs - requester.sinceMs;
-      // Its pool may have one permit, which a stalled large transaction must not keep.
-      if (!requester.isLarge
+      // The pool of large transactions may have one permit, which an idle holder must not keep.
+      if ((!requester.isLarge || table.findWaitingOwner(requester.call.txnId()) != null)
           && nowMs - requester.createdMs >= RESEND_INTERVAL_MS
           && elapsedMs < MAX_RENEWAL_MS) {
         sendToPool(createRequest(requester, true));
