@@ -1,5 +1,7 @@
 # The version cache
 
+Replaced by [the value table](value-table.md).
+
 ## Problem
 
 Three needs overlap: a read cache (a RocksDB get costs 5 to 13 µs in the preliminary study), a
