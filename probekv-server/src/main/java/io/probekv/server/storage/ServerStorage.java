@@ -108,6 +108,7 @@ public final class ServerStorage implements Closeable {
     deleteTemporaryKeys(store.openHandle(Runnable::run));
     shardSizes = new ShardSizeMonitor(database, this::reportFailure);
     resources.push(shardSizes::close);
+    resources.push(new NativeHeapTrimmer(this::reportFailure)::close);
     Gauge.builder("probekv.disk.free", diskSpace::getFreeBytes).baseUnit("bytes").register(meters);
     Gauge.builder("probekv.disk.capacity", diskSpace::getTotalBytes)
         .baseUnit("bytes")
