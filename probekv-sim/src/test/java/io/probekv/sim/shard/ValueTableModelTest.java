@@ -32,6 +32,7 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,8 +42,9 @@ import org.junit.jupiter.params.provider.CsvSource;
  * every checkpoint with the commits applied in timestamp order.
  */
 final class ValueTableModelTest {
-  private static final int STEP_COUNT = Integer.getInteger("probekv.model.steps", 20_000);
+  private static final int STEP_COUNT = 20_000;
   private static final int MAX_REPLICA_COUNT = 4;
+  private static final List<Key> COLLIDING_KEYS = findCollidingKeys();
 
   private final Simulator simulator = new Simulator(1);
   private final Store store = openStore();
@@ -147,15 +149,51 @@ final class ValueTableModelTest {
     assertThat(refusalCount).isZero();
   }
 
+  /** The same proportion as 10 million in a GiB. */
+  @Test
+  void idleCountersStayCachedWhileRecordsPassThrough() {
+    int capacityBytes = 32 << 20;
+    int counterCount = 10_000_000 / 32;
+    ValueTable table = new ValueTable(capacityBytes);
+    loader = new KeyLoader(store, table, new SimpleMeterRegistry(), () -> 0);
+    ShardData data = new Replica(0, Key.SLOT_COUNT).data;
+    for (int i = 0; i < 2 * counterCount; i++) {
+      byte[] value = i < counterCount ? Decimals.formatLong(i) : new byte[400];
+      byte[] stored = StoredValues.encodeValue(value, StoredValues.NO_EXPIRY, ValueKind.PLAIN);
+      data.putValue(Key.of("{customer:" + i + "}:balance"), stored, ++now, false);
+      if (data.needsCheckpoint()) {
+        data.takeCheckpoint();
+        data.onCheckpointWritten();
+      }
+    }
+
+    assertThat(IntStream.range(0, counterCount))
+        .filteredOn(i -> !data.isCached(Key.of("{customer:" + i + "}:balance")))
+        .isEmpty();
+    assertThat(table.getAllocatedBytes()).isLessThanOrEqualTo(capacityBytes);
+  }
+
+  /** Returns two keys with one hash, and so with one slot. */
+  private static List<Key> findCollidingKeys() {
+    Map<Integer, Key> keysByHash = new HashMap<>();
+    for (SplittableRandom random = new SplittableRandom(1); ; ) {
+      Key key = Key.of(Long.toHexString(random.nextLong()));
+      Key other = keysByHash.put(key.hashCode(), key);
+      if (other != null) {
+        return List.of(key, other);
+      }
+    }
+  }
+
   private void runHistory(long seed, int capacityBytes, int keyCount) {
     random = new SplittableRandom(seed);
     loader =
         new KeyLoader(store, new ValueTable(capacityBytes), new SimpleMeterRegistry(), () -> 0);
-    for (int i = 0; i < keyCount; i++) {
-      Key key = Key.of(i / 2 + "k".repeat(i % 20 < 2 ? 300 : i / 2 % 40)).getStripe(i % 2);
-      keys.add(key);
-      history.put(key, new TreeMap<>());
+    keys.addAll(COLLIDING_KEYS);
+    for (int i = 0; keys.size() < keyCount; i++) {
+      keys.add(Key.of(i / 2 + "k".repeat(i % 20 < 2 ? 300 : i / 2 % 40)).getStripe(i % 2));
     }
+    keys.forEach(key -> history.put(key, new TreeMap<>()));
     replicas.add(new Replica(0, Key.SLOT_COUNT));
     for (int step = 0; step < STEP_COUNT; step++) {
       Key key = keys.get(random.nextInt(random.nextBoolean() ? keyCount : 8));

@@ -16,6 +16,9 @@ final class SegmentRing {
   private static final int USED_BYTES = 0;
   private static final byte[] NO_SEGMENT = {};
 
+  /** Truncated references wrap around here. A ring starts just before it, so that tests pass it. */
+  private static final long WRAP_POSITION = 1L << 36;
+
   private final SegmentPool pool;
   private final int segmentBytes;
   private final int segmentShift;
@@ -33,8 +36,7 @@ final class SegmentRing {
     this.pool = pool;
     segmentBytes = pool.getSegmentBytes();
     segmentShift = Integer.numberOfTrailingZeros(segmentBytes);
-    // No record has position 0.
-    head = segmentBytes;
+    head = WRAP_POSITION - 4L * segmentBytes;
     tail = head;
     tailLimit = head;
   }
