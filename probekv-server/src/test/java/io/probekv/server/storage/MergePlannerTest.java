@@ -33,7 +33,7 @@ final class MergePlannerTest {
           .as("seven runs of each of four sizes, and one larger")
           .hasSizeLessThanOrEqualTo(29);
     }
-    assertThat(rewrittenBytes).isBetween(3 * runCount * 128 * MIB, 4 * runCount * 128 * MIB);
+    assertThat(rewrittenBytes).isBetween(3L * runCount * 128 * MIB, 4L * runCount * 128 * MIB);
   }
 
   @Test
