@@ -43,6 +43,7 @@ public final class SimDisk {
   private @Nullable SimProcess process;
   private long extraLatencyMicros;
   private long extraStoreReadMicros;
+  private boolean hasExactKeyFilter;
   private boolean full;
   private boolean nearlyFull;
   private long freeBytes = Long.MAX_VALUE;
@@ -169,6 +170,15 @@ public final class SimDisk {
   /** Delays the store's reads, and not the log. */
   public void setExtraStoreReadMicros(long extraStoreReadMicros) {
     this.extraStoreReadMicros = extraStoreReadMicros;
+  }
+
+  /** From now on no absent key passes the store's filter, so none needs a read. */
+  public void makeKeyFilterExact() {
+    hasExactKeyFilter = true;
+  }
+
+  boolean hasExactKeyFilter() {
+    return hasExactKeyFilter;
   }
 
   /** While full, the store writes nothing and the log only fills its current segment. */

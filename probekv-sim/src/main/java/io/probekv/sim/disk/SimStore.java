@@ -39,7 +39,7 @@ final class SimStore implements Store {
   /** A quarter of the absent keys pass the filter. */
   @Override
   public boolean mayContain(byte[] key) {
-    return data.get(key) != null || Arrays.hashCode(key) % 4 == 0;
+    return data.get(key) != null || (!disk.hasExactKeyFilter() && Arrays.hashCode(key) % 4 == 0);
   }
 
   /** Writes and other reads can pass a read both before and after it sees the data. */

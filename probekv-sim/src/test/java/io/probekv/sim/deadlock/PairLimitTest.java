@@ -41,6 +41,8 @@ final class PairLimitTest {
   @ValueSource(ints = {6, 48})
   void onlySaturatedLoopsRefuseTheYoungestOfABacklogWithoutCycles(int shardCount) {
     DeadlockFixture fixture = DeadlockFixture.createWithFixedLeaders(1, 1, 3, shardCount);
+    // Reads of the store could reorder two simultaneous requests at one shard, and form a cycle.
+    fixture.cluster.getServers().forEach(server -> server.getDisk().makeKeyFilterExact());
     ScriptedTransaction holder = fixture.beginHolder(drawKeys(fixture));
     List<ScriptedTransaction> backlog =
         Stream.generate(fixture::beginTransaction).limit(160).toList();
