@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
 import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.ShardMessage;
@@ -16,6 +17,7 @@ import io.probekv.sim.cluster.SimTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** With default settings, the store stripes and merges a counter by itself and fails nothing. */
@@ -33,6 +35,21 @@ final class StripePlanningTest extends StripeFixture {
 
     assertThat(countStripes()).isZero();
     assertThat(readCounter()).isEqualTo(Integer.toString(addCount));
+  }
+
+  @Test
+  void debitsOfManyPayersDoNotFillTheTableOfTrackedCounters() {
+    for (int batch = 0; batch < 20; batch++) {
+      Write[] debits =
+          IntStream.range(batch * 1000, (batch + 1) * 1000)
+              .mapToObj(payer -> new Write.Add(Key.of("{merchant}:payer:" + payer), -1, -1))
+              .toArray(Write[]::new);
+      assertThat(commit(debits)).isEqualTo(OK);
+    }
+
+    runLoad(1500, false);
+
+    assertThat(countStripes()).isEqualTo(7);
   }
 
   @Test
