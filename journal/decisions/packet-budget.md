@@ -30,6 +30,19 @@ One warm cluster of 12 one-loop servers on 24 cores, zones 2 ms apart, 20,000 pa
 
 Without a gap, twelve servers have the 5.7 ms of nine. The budget is therefore just above this load's data packets.
 
+## With the budget
+
+`8b65ccb0`, 12 two-loop servers on the same 24 cores, 48 shards, zones 2 ms apart. One run, in which the vCPUs waited 23 s for the host. The audit passed. Packets are `packets_sent_total` of one server, in samples of 3 s.
+
+| Offered a second | 20,000 | 60,000 | 100,000 |
+|---|---|---|---|
+| Packets a second | 9,100 to 9,600 | 9,700 to 10,100 | 6,200 in a stall, then 10,000 |
+| Gap, µs | 0 to 11 | 728 to 903 | 0, then 1,020 |
+| p50 and p99, ms | 7.3 and 25, then 6.6 and 14 | 14.1 and 73 | 21.9 and 344, with 10,548 failed |
+
+The samples were matched to the steps by time. The rate is flat, but the 24 loops and their other threads used 20 of the 24 cores from 60,000 on, so this run shows no gain in capacity.
+More loops were not timed. Of seven three-loop servers, the first had 7 accepted connections from its peers and two client threads, with the new client and with that of 1.1.0, and both audits passed.
+
 ## Three servers get no pacing
 
 The same patch on three servers and 12 cores, at 90,000 payments a second beside 60 closed-loop clients of group transfers. Two runs, in which the vCPUs waited 16 s and 3 s for the host.

@@ -17,7 +17,7 @@ public final class ClusterOptions {
   @Option(
       names = "--shards",
       paramLabel = "M",
-      description = "Initial shards (default: one or two per event loop).")
+      description = "Initial shards (default: up to two per event loop).")
   int shardCount;
 
   @Option(

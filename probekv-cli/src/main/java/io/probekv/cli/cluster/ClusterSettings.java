@@ -13,7 +13,7 @@ import java.util.List;
  * The settings of a local cluster, saved in its directory. Where 0 is allowed, it selects a value
  * for this machine.
  *
- * @param shardCount the initial number of shards, or 0 for one or two per event loop
+ * @param shardCount the initial number of shards, or 0 for up to two per event loop
  * @param basePort the port of server 1, or 0 for any free range; each server takes 10 ports
  * @param cpuList the CPUs that all servers share, in {@code taskset} syntax, or empty for all
  * @param loopCount event loops per server, or 0
@@ -77,12 +77,17 @@ public record ClusterSettings(
   /** Replaces every 0 with its value for this machine. */
   ClusterSettings resolveDefaults() {
     int loops = loopCount != 0 ? loopCount : Math.max(1, Math.min(4, getCpusPerServer() * 3 / 4));
-    int shardsPerLoop = loops >= MIN_LOOPS_FOR_ONE_SHARD_EACH ? 1 : 2;
+    // A third leader on four CPUs costs more than it adds; see
+    // journal/decisions/loops-and-shards.md.
+    int shardsPerServer =
+        loops >= MIN_LOOPS_FOR_ONE_SHARD_EACH
+            ? Math.min(loops, Math.max(2, getCpusPerServer() / 2))
+            : 2 * loops;
     long memoryMb =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     return new ClusterSettings(
         serverCount,
-        shardCount != 0 ? shardCount : shardsPerLoop * serverCount * loops,
+        shardCount != 0 ? shardCount : shardsPerServer * serverCount,
         basePort != 0 ? basePort : LoopbackPorts.findFreeRange(PORTS_PER_SERVER * serverCount),
         zoneRttMs,
         cpuList,
