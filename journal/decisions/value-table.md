@@ -54,6 +54,10 @@ vCPUs waited for the host for at most 0.4 s. Each row includes those above it.
 | `34bb33cc` | 2,250, 2,298, 2,026 | 41% | 2,630, 3,480, 2,177 |
 | The value table, with renewed views | 1,882, 1,985, 1,893 | 100% | 201, 194, 185 |
 
+Real servers were profiled only on a busy machine, in one pair: three servers with one loop each on three CPUs, at about 15,000 payments a
+second. From `e5e36d51` to `77fedc99`, which adds the table, both followers' apply fell from 13.9 to 10.8 µs and the package `shard.data` from 17.1 to 12.8,
+while the rest of the loops stayed at 66. The total rose from 140 to 146, with the compilers and the store's writer, which had lost its sorted input and did not yet sort by itself.
+
 The goal was 1.5 µs on each follower, and the prototype takes 1.1. **It is missed.** The profile is flat: prefetching 13%, eviction 11%,
 lookups 10%, validation and hashing 10%, copying 6%, the cursor 5%. With everything in the CPU's cache, apply still takes 1.15 µs.
 
@@ -87,6 +91,8 @@ The index and the partly filled segments now count against `--cache-mb`, so larg
 
 The first model test failed on both implementations alike. It raised one counter's stripe count twice out of timestamp order, which
 `StripeGuard` never admits.
+
+Truncated references wrap after 32 and 64 GiB, which a server reaches in minutes and no test did. The rings now start just before that point.
 
 One existing scenario, slow reads in `SlowServerTest`, stopped testing anything: its 1 MiB cache no longer missed. It now has 512 KiB, and
 asserts that it misses.
