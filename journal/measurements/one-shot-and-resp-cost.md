@@ -24,8 +24,15 @@ The workload is unchanged. Two smaller causes are fixed:
 At `16ce2aa2`, one run each, the servers allocated 12.1 KB for a one-shot payment and 9.3 KB for `payments`; at `34bb33cc`, 22.7 and 19.6. The times of those two runs
 varied twofold within each run, and rank nothing.
 
-In that overload, 12% to 27% of the one-shot requests in each phase after the warm-up failed with `OVERLOADED`, and almost none of `payments`. At `34bb33cc` neither failed after its warm-up. Requests of every type
-failed, which points to the start queue and its limit of 15 ms. The cause of the difference was not confirmed.
+In that overload, 12% to 27% of the one-shot requests in each phase after the warm-up failed with `OVERLOADED`, and almost none of `payments`. That looked like a
+regression. In four further runs, in this order, the old build and `payments` failed too. The machine's load average was about 100, so **whether one-shot payments are still slower is open**.
+
+| Build | Workload | Payments/s in 12 s, after 30 s | Failed | Server CPU, µs |
+|---|---|---|---|---|
+| `34bb33cc` | `payments-one-shot` | 20,900 | 0 | 115 |
+| After `1d2a96bc` | `payments-one-shot` | 13,865 | 177,375 | 138 |
+| After `1d2a96bc` | `payments` | 13,465 | 19,268 | 125 |
+| `34bb33cc` | `payments-one-shot` | 10,305 | 58,149 | 177 |
 
 ## RESP
 
@@ -43,3 +50,14 @@ and the parser scans each line once. These changes were not timed alone.
 
 They cannot bring RESP to 80% of the Java client's rate. Only a client that knows the leaders saves the messages, and that
 [reached 62% to 76%](../decisions/resp-overload.md). No stock client can do so, so it was again not built.
+
+## The Java client
+
+The client now keeps its pending requests in a ring, and allocates fewer callbacks and buffers. **No gain in CPU has been shown.**
+
+| Against the responder | Before | After |
+|---|---|---|
+| Quiet machine, three client threads, capacity in 13 s from a cold start (`41668402`, `98dd026d`) | 100,000, 100,000, 100,000 | 100,000, 100,000, 300,000 |
+| Busy machine, one thread, µs with the generator at 50,000 and 100,000 offered (`34bb33cc`, after `1d2a96bc`) | 18.3, 22.3 | 23.9, 24.2 |
+
+The first row's runs were too short for the compiler, and all of the second row's were limited by the machine.
