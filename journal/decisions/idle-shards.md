@@ -43,3 +43,8 @@ Quiescence only postpones elections, and reads still confirm the leadership, so 
 22 to 37% busy on that machine, with the compilers still running. A feed consumer's reads keep every shard active.
 
 **Tests.** `QuiescenceTest`, `IdleShardsTest`, and `bin/simulate raft --seed 500000`, which injects its faults into quiescent groups.
+
+## A test that depends on the order of ticks
+
+The first version visited active groups in insertion order, and `SheddingTest`'s slowdown of 10 then got a fourth transfer. That case [holds in 20 of 24 seeds](slow-machines.md#a-fourth-transfer), and held in 9 of 12 with the new order,
+so the order had changed only the test's draw. Loops without idle groups now keep their earlier order, and the unchanged test passes again. That fixes nothing in the detector: any change of timing can fail it.

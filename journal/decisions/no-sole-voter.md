@@ -58,7 +58,7 @@ To remove the last three, the group would have to add a learner only after an as
 `synced-sequence` is synced before each acknowledgement, so that a log whose last frame was destroyed counts as a lost disk after a reboot ([zeroed-log-tail.md](../bugs/zeroed-log-tail.md)). Only a sole voter needs that at once.
 With three voters, a rebooted replica recovers from its members anyway, and the missing frame makes it one old disk. No group can now become a sole voter, so a server knows at its start which case applies:
 it must keep the sync if it is standalone or has a replica of a group of fewer than three voters, and may otherwise save the number once a second.
-`trust-disk` and the check for two lost disks would then miss a tail of under a second. This is argued, not measured, and the sync is unchanged.
+`trust-disk` and the check for two lost disks would then miss a tail of under a second. [single-sync.md](single-sync.md) has what was built.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Fewer packets
 
-On machines whose traffic goes through user-space tunnels, packets limit capacity before the loops do.
+On machines whose traffic goes through user-space tunnels, packets limit capacity before the loops do. A [packet budget](packet-budget.md) has since replaced the gap that is chosen here.
 
 ## Counts
 

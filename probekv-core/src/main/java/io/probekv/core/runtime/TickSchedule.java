@@ -1,6 +1,7 @@
 package io.probekv.core.runtime;
 
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 
 /**
  * Divides a loop's groups into active ones, which get every tick, and idle ones, which share a
@@ -8,7 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
  * groups.
  */
 public final class TickSchedule {
-  private final IntLinkedOpenHashSet activeIds = new IntLinkedOpenHashSet();
+  private final IntOpenHashSet activeIds = new IntOpenHashSet();
   private final IntLinkedOpenHashSet idleIds = new IntLinkedOpenHashSet();
 
   /** A new group is active. */
