@@ -26,7 +26,9 @@ def read_number(file: Path, name: str) -> int:
 
 
 def list_servers(parent_id: int) -> list[Path]:
-    output = subprocess.run(["pgrep", "-P", str(parent_id), "-f", "ServerMain"], capture_output=True, text=True, check=False)
+    output = subprocess.run(
+        ["pgrep", "-P", str(parent_id), "-f", "ServerMain"], capture_output=True, text=True, check=False
+    )
     return [Path("/proc", process_id) for process_id in output.stdout.split()]
 
 
