@@ -204,7 +204,7 @@ final class ClientLoop implements Executor {
     int shardId = routingTable.getMap().findShard(slot).id();
     String leaderAddress = routingTable.findShardLeaderAddress(shardId);
     Connection connection = leaderAddress == null ? null : getConnection(leaderAddress, shardId);
-    if (connection == null || !connection.isResponsive()) {
+    if (connection == null || connection.isSuspected()) {
       mapSuspected = true;
       connection =
           selectAlternative(
@@ -213,7 +213,7 @@ final class ClientLoop implements Executor {
     if (stoppingUntilMsByAddress.containsKey(connection.getAddress())) {
       for (String address : routingTable.listAlternatives(slot, seeds, runtime.getRandom())) {
         Connection alternative = getConnection(address, shardId);
-        if (!stoppingUntilMsByAddress.containsKey(address) && alternative.isResponsive()) {
+        if (!stoppingUntilMsByAddress.containsKey(address) && !alternative.isSuspected()) {
           return alternative;
         }
       }
@@ -243,7 +243,7 @@ final class ClientLoop implements Executor {
     Connection fallback = getConnection(addresses.get(0), shardId);
     for (String address : addresses) {
       Connection connection = getConnection(address, shardId);
-      if (connection.isResponsive()) {
+      if (!connection.isSuspected()) {
         return connection;
       }
       if (fallback.getCloseCause() != null) {

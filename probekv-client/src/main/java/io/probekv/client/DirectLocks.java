@@ -68,15 +68,14 @@ final class DirectLocks {
     }
     Connection leader = loop.selectConnection(shard.firstSlot());
     if (leader == null
-        || !leader.isResponsive()
+        || leader.isSuspected()
         || !leader.isWritable()
         || leader.equals(coordinator)) {
       return false;
     }
-    leader.send(
+    leader.sendRepeatable(
         new TxnRequest.TryLock(
             shard.id(), attempt, label, stepCount, read.exclusive(), keys, hasCongestedLock),
-        true,
         reply -> {
           if (reply instanceof TxnReply.Locked locked) {
             unreportedGrants = unreportedGrants.isEmpty() ? new ArrayList<>(2) : unreportedGrants;

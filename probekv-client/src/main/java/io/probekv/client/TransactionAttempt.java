@@ -609,16 +609,17 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
     Connection coordinator = Objects.requireNonNull(connection);
     boolean isFirst = lastRequestId == 0;
     long sentHandle = handle;
+    Consumer<Reply> onReply =
+        reply -> {
+          if (isFirst) {
+            coordinator.getStartThrottle().recordFirstReply(reply, loop.getNowMicros());
+          }
+          deliverReply(sentHandle, callback, reply);
+        };
     long requestId =
-        coordinator.send(
-            addGrants(request),
-            abandonable,
-            reply -> {
-              if (isFirst) {
-                coordinator.getStartThrottle().recordFirstReply(reply, loop.getNowMicros());
-              }
-              deliverReply(sentHandle, callback, reply);
-            });
+        isRepeatable(request)
+            ? coordinator.sendRepeatable(addGrants(request), onReply)
+            : coordinator.send(addGrants(request), abandonable, onReply);
     // On a closed connection the callback has run, and may have restarted the transaction.
     if (sentHandle == handle) {
       lastRequestId = requestId;
@@ -628,6 +629,13 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
       scanRecovery.recordRequest();
     }
     return requestId;
+  }
+
+  /** Returns whether giving up {@code request} costs its caller no more than a retry. */
+  private boolean isRepeatable(TxnRequest request) {
+    return (options.idempotent() || request instanceof TxnRequest.Get)
+        && scanRecovery == null
+        && retries.allowsRetry();
   }
 
   /** Ignores the replies of a transaction whose snapshot another has resumed. */

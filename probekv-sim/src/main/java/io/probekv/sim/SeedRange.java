@@ -16,6 +16,7 @@ public enum SeedRange {
   TIMESTAMPS(750_000, "750000 to 999999 modulo 10^6, positive", "Clock steps and late TTL changes"),
   SLOW_COORDINATORS(100_000_000_000L, "10^11 up to 2*10^11", "Slow coordinators, with stripes"),
   REPEATS(200_000_000_000L, "2*10^11 up to 4*10^11", "Repeated payments with short record TTLs"),
+  FALSE_SUSPICIONS(400_000_000_000L, "4*10^11 up to 5*10^11", "Failure detectors suspect too soon"),
   ACCEPTED_LOSS(500_000_000_000L, "5*10^11 up to 10^12", "An accepted loss of data"),
   INTERRUPTED_LOSS(900_000_000_000L, "9*10^11 up to 10^12", "Servers fail around the acceptance"),
   EARLY_RELEASE(1_000_000_000_000L, "from 10^12, of either sign", "Chains of early lock release"),
@@ -53,6 +54,7 @@ public enum SeedRange {
       case FORCED_WAITS -> Math.floorMod(seed, 250_000L) / 50_000 * 50_000 == firstSeed;
       case FEED -> quarterStart == firstSeed;
       case SLOW_COORDINATORS, REPEATS -> seed / firstSeed == 1;
+      case FALSE_SUSPICIONS -> seed >= firstSeed && seed < ACCEPTED_LOSS.firstSeed;
       case ACCEPTED_LOSS, INTERRUPTED_LOSS -> seed >= firstSeed && seed < EARLY_RELEASE.firstSeed;
       case EARLY_RELEASE -> seed >= firstSeed || seed <= -firstSeed;
       case RAFT_POWER_LOSS, RAFT_IDENTITY_FAULTS, RAFT_LOST_ACKNOWLEDGEMENTS -> seed >= firstSeed;

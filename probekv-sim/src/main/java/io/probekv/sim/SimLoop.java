@@ -5,8 +5,10 @@ import io.probekv.core.flow.MemoryBudget;
 import io.probekv.core.flow.RepairBudget;
 import io.probekv.core.runtime.LongTurnMonitor;
 import io.probekv.core.runtime.Loop;
+import io.probekv.core.runtime.PeerMonitor;
 import io.probekv.protocol.peer.EpochMessage;
 import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.retry.FailureDetector;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -26,6 +28,7 @@ public final class SimLoop implements Loop {
   private final int index;
   private final MemoryBudget memory;
   private final RepairBudget repairBudget = new RepairBudget();
+  private final PeerMonitor peerMonitor;
   private final LongTurnMonitor longTurns = new LongTurnMonitor(this, this::sendLongTurnNotice);
   private final RandomGenerator random;
   private final ArrayDeque<Runnable> input = new ArrayDeque<>();
@@ -50,6 +53,17 @@ public final class SimLoop implements Loop {
         SeedRange.FORCED_WAITS.containsSeed(simulator.getSeed())
             ? simulator.drawElement(List.of(0.02, 0.2, 0.9))
             : 0;
+    this.peerMonitor = new PeerMonitor(this, drawDetectorSettings(simulator));
+  }
+
+  private static FailureDetector.Settings drawDetectorSettings(Simulator simulator) {
+    return SeedRange.FALSE_SUSPICIONS.containsSeed(simulator.getSeed())
+        ? new FailureDetector.Settings(
+            PeerMonitor.DEFAULT_SETTINGS.tickMs(),
+            simulator.drawElement(List.of(25, 50, 100)),
+            simulator.drawElement(List.of(50, 250)),
+            1)
+        : PeerMonitor.DEFAULT_SETTINGS;
   }
 
   /** Starts a process with one loop and no peers, for a client or for a single component. */
@@ -105,6 +119,11 @@ public final class SimLoop implements Loop {
   @Override
   public boolean isUnreachable(int serverId) {
     return network.isRefusingConnections(getServerId(), serverId);
+  }
+
+  @Override
+  public PeerMonitor getPeerMonitor() {
+    return peerMonitor;
   }
 
   @Override

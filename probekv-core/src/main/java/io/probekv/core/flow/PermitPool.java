@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +49,8 @@ public final class PermitPool {
   private final Object2ObjectLinkedOpenHashMap<TxnId, Entry> backlog =
       new Object2ObjectLinkedOpenHashMap<>();
 
-  /** The time of each lease's latest request. */
-  private final Map<TxnId, Long> renewedMsByHolder = new LinkedHashMap<>();
+  /** The latest request of each lease. */
+  private final Map<TxnId, Entry> leasesByHolder = new LinkedHashMap<>();
 
   private final Map<Integer, Entry> lastRequestByShard = new LinkedHashMap<>();
   private int congestedKeyCount;
@@ -92,7 +93,7 @@ public final class PermitPool {
       limit.adaptLimit(request.conflictSample(), false, !backlog.isEmpty());
       renewLease(entry);
       entry.otherCalls().forEach(call -> sendReply(call, PermitMessage.Status.GRANTED));
-    } else if (renewedMsByHolder.containsKey(request.txnId())) {
+    } else if (leasesByHolder.containsKey(request.txnId())) {
 
       sendReply(entry, PermitMessage.Status.GRANTED);
     } else if (queued != null) {
@@ -109,21 +110,27 @@ public final class PermitPool {
       backlog.put(request.txnId(), entry);
       grantPermits(nowMs);
     }
-    if (renewedMsByHolder.size() >= getLimit()) {
+    if (leasesByHolder.size() >= getLimit()) {
       sendFullNotices(nowMs);
     }
   }
 
   public void releasePermit(PermitMessage.ReleasePermit release, long nowMs) {
     backlog.remove(release.txnId());
-    boolean endsLease = renewedMsByHolder.remove(release.txnId()) != null;
+    boolean endsLease = leasesByHolder.remove(release.txnId()) != null;
     limit.adaptLimit(release.conflictSample(), endsLease, !backlog.isEmpty());
     grantPermits(nowMs);
   }
 
+  /** Ends the leases and requests that came from the servers that match {@code hasFailed}. */
+  public void removeRequestsFrom(IntPredicate hasFailed) {
+    leasesByHolder.values().removeIf(entry -> hasFailed.test(entry.serverId()));
+    backlog.values().removeIf(entry -> hasFailed.test(entry.serverId()));
+  }
+
   public void tick(long nowMs) {
     if (!lastRequestByShard.isEmpty()) {
-      renewedMsByHolder.values().removeIf(renewedMs -> nowMs - renewedMs >= LEASE_MS);
+      leasesByHolder.values().removeIf(e -> nowMs - e.lastSeenMs() >= LEASE_MS);
       lastRequestByShard.values().removeIf(e -> nowMs - e.lastSeenMs() >= CongestedKeys.TTL_MS);
       congestedKeyCount =
           lastRequestByShard.values().stream().mapToInt(e -> e.request().congestedKeyCount()).sum();
@@ -163,7 +170,7 @@ public final class PermitPool {
   }
 
   private void grantPermits(long nowMs) {
-    while (!backlog.isEmpty() && renewedMsByHolder.size() < getLimit()) {
+    while (!backlog.isEmpty() && leasesByHolder.size() < getLimit()) {
       Entry entry = backlog.removeFirst();
       if (nowMs - entry.lastSeenMs() < LEASE_MS) {
         renewLease(entry);
@@ -173,7 +180,7 @@ public final class PermitPool {
   }
 
   private void renewLease(Entry entry) {
-    renewedMsByHolder.put(entry.request().txnId(), entry.lastSeenMs());
+    leasesByHolder.put(entry.request().txnId(), entry);
   }
 
   private long getHeadWaitMs(long nowMs) {

@@ -30,6 +30,7 @@ import io.probekv.protocol.cluster.SlowServer;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
 import io.probekv.protocol.peer.EpochMessage;
+import io.probekv.protocol.peer.LivenessProbe;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.RaftMessage;
@@ -236,6 +237,7 @@ public final class Node {
   /** Handles a message whose routing key selects this loop. */
   public void handleMessage(int from, PeerMessage message) {
     placement.recordSender(from);
+    loop.getPeerMonitor().recordMessage(from);
     if (message instanceof ShardMessage toShard) {
       if (!clock.isSet()) {
         clock.deferDelivery(
@@ -253,6 +255,8 @@ public final class Node {
       coordinator.getDetector().handleMessage(from, toCoordinator);
     } else if (message instanceof EpochMessage toExecutor) {
       planExecutor.handleMessage(from, toExecutor);
+    } else if (message instanceof LivenessProbe probe) {
+      loop.getPeerMonitor().handleProbe(from, probe);
     } else if (message instanceof PlacementMessage.ClockReading reading) {
       clock.handleReading(from, reading);
     } else {

@@ -128,6 +128,11 @@ public interface Loop {
     return false;
   }
 
+  /** Returns this loop's failure detectors. The default has seen no message. */
+  default PeerMonitor getPeerMonitor() {
+    return new PeerMonitor(this, PeerMonitor.DEFAULT_SETTINGS);
+  }
+
   /**
    * Returns whether the messages of {@code serverId} are delayed by a large one that is still
    * arriving, or by a long turn that it has announced. It is a hint that lengthens timeouts.

@@ -26,6 +26,7 @@ import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.FeedMessage;
 import io.probekv.protocol.peer.StripeMessage;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -163,6 +164,9 @@ public final class Coordinator {
 
   private void tick() {
     context.loop().schedule(ProgressMonitor.TICK_MS, this::tick);
+    if (getClusterVersion() >= ClusterVersions.THIRD) {
+      context.loop().getPeerMonitor().tick();
+    }
     context.links().tick(ProgressMonitor.TICK_MS);
     context.detector().tick();
     restriper.startNext();

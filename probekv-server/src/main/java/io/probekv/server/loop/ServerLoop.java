@@ -14,6 +14,7 @@ import io.probekv.core.flow.MemoryBudget;
 import io.probekv.core.flow.RepairBudget;
 import io.probekv.core.runtime.LongTurnMonitor;
 import io.probekv.core.runtime.Loop;
+import io.probekv.core.runtime.PeerMonitor;
 import io.probekv.protocol.peer.PeerMessage;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -66,6 +67,7 @@ public final class ServerLoop implements Loop, Executor {
   private final PacketPacer packetPacer;
   private final InputBudget inputBudget = new InputBudget();
   private final RepairBudget repairBudget = new RepairBudget();
+  private final PeerMonitor peerMonitor = new PeerMonitor(this, PeerMonitor.DEFAULT_SETTINGS);
   private final LongTurnMonitor longTurns = new LongTurnMonitor(this, this::sendLongTurnNotices);
   private final RecentTurns recentTurns = new RecentTurns();
   private final NetworkDelayFilter networkDelay = new NetworkDelayFilter();
@@ -258,6 +260,11 @@ public final class ServerLoop implements Loop, Executor {
   @Override
   public long readStealMs() {
     return StealTime.readTotalMs(StealTime.KERNEL_STATISTICS);
+  }
+
+  @Override
+  public PeerMonitor getPeerMonitor() {
+    return peerMonitor;
   }
 
   @Override

@@ -50,6 +50,11 @@ final class FaultSimulationTest {
         .flatMap(seed -> LongStream.of(seed, SeedRange.EARLY_RELEASE.getFirstSeed() + seed + 8));
   }
 
+  static LongStream listFalseSuspicionSeeds() {
+    long firstSeed = SeedRange.FALSE_SUSPICIONS.getFirstSeed();
+    return LongStream.range(firstSeed, firstSeed + 12);
+  }
+
   static LongStream listRepeatSeeds() {
     return LongStream.range(SeedRange.REPEATS.getFirstSeed(), SeedRange.REPEATS.getFirstSeed() + 8);
   }
@@ -67,6 +72,7 @@ final class FaultSimulationTest {
     "listAttemptSeeds",
     "listRepeatSeeds",
     "listForcedWaitSeeds",
+    "listFalseSuspicionSeeds",
     "listSlowCoordinatorSeeds"
   })
   @CsvFileSource(resources = "/failed-seeds.csv")

@@ -35,8 +35,7 @@ public final class Elector {
   private static final int RESEND_MS = 50;
 
   /**
-   * Scales the random part of the timeout, which is all that remains once the leader is
-   * unreachable.
+   * Scales the random part of the timeout, which is all that remains once the leader is suspected.
    */
   private static final int SHORT_JITTER_DIVISOR = 3;
 
@@ -126,6 +125,7 @@ public final class Elector {
 
   public void setRoundTripMs(int measuredMs) {
     roundTripMs = measuredMs;
+    context.loop.getPeerMonitor().recordRoundTrip(leaderTracker.getLeaderId(), measuredMs);
   }
 
   public void stopCampaign() {
@@ -152,7 +152,7 @@ public final class Elector {
     if (phase == Phase.SAVING_TERM) {
       return;
     }
-    if (phase == Phase.IDLE && isLeaderUnreachable() && !isTimeoutShortened) {
+    if (phase == Phase.IDLE && isLeaderSuspected() && !isTimeoutShortened) {
       isTimeoutShortened = true;
       deadlineMs = context.getNowMs() + jitterMs / SHORT_JITTER_DIVISOR;
     }
@@ -192,9 +192,9 @@ public final class Elector {
     }
   }
 
-  private boolean isLeaderUnreachable() {
+  private boolean isLeaderSuspected() {
     return leaderTracker.getLeaderId() != 0
-        && context.loop.isUnreachable(leaderTracker.getLeaderId());
+        && context.loop.getPeerMonitor().isSuspected(leaderTracker.getLeaderId());
   }
 
   private boolean canCampaign() {
@@ -311,7 +311,7 @@ public final class Elector {
         leaderTracker.getLeaderId() == context.serverId
             || (leaderTracker.getLeaderId() != 0
                 && leaderTracker.getContactAgeMs() < Timeouts.LEADER_CONTACT_MS
-                && !isLeaderUnreachable());
+                && !isLeaderSuspected());
     if (hasLiveLeader || request.term() <= hardStateStore.getTerm()) {
       return false;
     }

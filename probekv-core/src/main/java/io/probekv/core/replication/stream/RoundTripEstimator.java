@@ -38,6 +38,7 @@ final class RoundTripEstimator {
               * (Math.min(context.getNowMs() - sampledAtMs, Timeouts.MAX_ROUND_TRIP_MS)
                   - estimateMs);
       sampledSequence = 0;
+      context.loop.getPeerMonitor().recordRoundTrip(peerId, getEstimateMs());
       context.loop.recordNetworkDelay(
           context.roundTripBaselines.recordSample(
               peerId, context.loop.getMonotonicMicros() - sampledAtMicros, context.getNowMs()));

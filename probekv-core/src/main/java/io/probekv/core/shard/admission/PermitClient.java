@@ -71,6 +71,9 @@ public final class PermitClient {
 
     int conflictSample = PermitMessage.NO_SAMPLE;
 
+    /** The server that got its latest request. */
+    int poolServerId;
+
     Requester(
         ShardMessage.Acquire call, long createdMs, Key key, int poolShardId, boolean isLarge) {
       this.isLarge = isLarge;
@@ -269,7 +272,18 @@ public final class PermitClient {
     }
   }
 
+  /** A new leader's pool knows no request, and {@link #resendRequests} would delay them. */
+  void resendToNewPoolLeader() {
+    Requester oldest = deferred.isEmpty() ? null : deferred.values().iterator().next();
+    if (oldest != null && oldest.poolServerId != context.getLeaderId(oldest.poolShardId)) {
+      deferred.values().forEach(this::sendRequest);
+    }
+  }
+
   void tickOwnPool(long nowMs) {
+    if (loop.getPeerMonitor().hasSilentPeers()) {
+      ownPool.removeRequestsFrom(loop.getPeerMonitor()::isSilent);
+    }
     ownPool.tick(nowMs);
     ownLargePool.tick(nowMs);
   }
@@ -391,6 +405,7 @@ public final class PermitClient {
 
   private void sendRequest(Requester requester) {
     PermitMessage.RequestPermit request = createRequest(requester, false);
+    requester.poolServerId = context.getLeaderId(requester.poolShardId);
     sendToPool(request);
 
     if (unansweredRoundCount == MAX_UNANSWERED_ROUNDS && requester.poolShardId != context.shardId) {

@@ -104,6 +104,11 @@ public final class InDoubtResolver implements LeaderComponent {
       // A chain of dependencies must not take one check period per member.
       transaction.addVoteListener(vote -> queryVotes(transaction));
     }
+    sendQueries(transaction);
+  }
+
+  /** Asks for the missing votes of {@code transaction}, without counting an owner check. */
+  void sendQueries(ShardTransaction transaction) {
     forEachMissingVote(transaction, shardId -> sendQuery(transaction, shardId));
   }
 

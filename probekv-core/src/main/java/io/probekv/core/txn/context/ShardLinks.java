@@ -170,6 +170,12 @@ public final class ShardLinks {
       return runningMs < newLeaderUntilMs;
     }
 
+    private void checkLeaderServer() {
+      if (loop.getPeerMonitor().isSilent(router.getLeader(shardId))) {
+        health.recordServerFailure(runningMs);
+      }
+    }
+
     private void sendDueSearch() {
       if (health.isProbeDue(runningMs)
           && health.tryStartProbe(
@@ -248,7 +254,15 @@ public final class ShardLinks {
   public boolean handleLocation(int senderId, CoordinatorMessage.ShardLocation message) {
     int shardId = message.shardId();
     Link link = getLink(shardId);
-    if (link.isSuspected()) {
+    // The replicas' detectors may be faster than this loop's.
+    boolean hasAwaitedElection =
+        message.location() == CoordinatorMessage.Location.LEADER
+            && router.getLeader(shardId) != senderId
+            && link.health.isAnswerLate(runningMs);
+    if (hasAwaitedElection) {
+      loop.getPeerMonitor().recordDeposedLeader(router.getLeader(shardId));
+    }
+    if (link.isSuspected() || hasAwaitedElection) {
       recordFailover();
     }
     boolean enablesProgress = !isClockCurrent();
@@ -285,6 +299,9 @@ public final class ShardLinks {
       mayBePartitioned =
           answeredCount
               < Math.max(MIN_ANSWERED_SHARD_COUNT, ANSWERED_SHARDS_PER_SUSPECTED * suspectedCount);
+    }
+    if (loop.getPeerMonitor().hasSilentPeers()) {
+      linksByShard.values().forEach(Link::checkLeaderServer);
     }
     linksByShard.values().forEach(Link::sendDueSearch);
   }

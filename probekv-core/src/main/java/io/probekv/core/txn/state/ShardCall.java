@@ -31,6 +31,9 @@ public final class ShardCall extends PendingWait {
    */
   private static final long IDEMPOTENT_TIMEOUT_MS = 1000;
 
+  /** The same for a call to any shard, once most peers are silent. Its own shards lack a quorum. */
+  private static final long ISOLATED_TIMEOUT_MS = 50;
+
   /** A larger request may be slow without a lock wait, and small messages pass bulk ones. */
   private static final int MAX_SMALL_KEY_COUNT = 8;
 
@@ -109,7 +112,7 @@ public final class ShardCall extends PendingWait {
   }
 
   private void resendMessage() {
-    if (context.loop().isUnreachable(serverId)) {
+    if (context.loop().getPeerMonitor().isSuspected(serverId)) {
       context.links().recordFailover();
     }
     sendMessage();
@@ -211,6 +214,9 @@ public final class ShardCall extends PendingWait {
   public boolean hasTimedOut() {
     long unansweredMs = getUnansweredMs();
     return unansweredMs >= context.settings().commitTimeoutMs()
+        || (unansweredMs >= ISOLATED_TIMEOUT_MS
+            && isIdempotent
+            && context.loop().getPeerMonitor().isIsolated())
         || (unansweredMs >= IDEMPOTENT_TIMEOUT_MS
             && isIdempotent
             && (context.links().mayBePartitioned() ? link.isSuspected() : link.isUnavailable()));
