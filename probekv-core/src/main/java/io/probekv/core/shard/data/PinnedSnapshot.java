@@ -25,7 +25,16 @@ public final class PinnedSnapshot {
   // These bound the size and the duration of one page.
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int MAX_PAGE_SEEKS = 500;
+  private static final int MAX_PAGE_SKIPPED_BYTES = 8 << 20;
   private static final int MIN_WINDOW_KEYS = 256;
+
+  /**
+   * A seek visits every sorted run of every partition. It costs about as much as stepping over this
+   * many bytes of other keys, with {@link #SKIPPED_KEY_OVERHEAD_BYTES} for each.
+   */
+  private static final int SEEK_COST_BYTES = 64 << 10;
+
+  private static final int SKIPPED_KEY_OVERHEAD_BYTES = 100;
 
   /** Entries in scan order; {@code nextCursor} is null at the end of the range. */
   public record Page(List<ScanEntry> entries, byte @Nullable [] nextCursor) {}
@@ -116,6 +125,9 @@ public final class PinnedSnapshot {
     private final boolean isReverse;
     private final int limit;
     private long visitedBytes;
+    private long skippedBytes;
+    private long skippedBytesBeforeSlot;
+    private int lastSkippedSlot = -1;
     private Iterator<Map.Entry<byte[], byte[]>> changes = Collections.emptyIterator();
     private Map.@Nullable Entry<byte[], byte[]> nextChange;
     private byte @Nullable [] lastVisitedKey;
@@ -130,12 +142,14 @@ public final class PinnedSnapshot {
     }
 
     boolean isFull() {
-      return entries.size() >= limit || visitedBytes >= MAX_PAGE_BYTES;
+      return entries.size() >= limit
+          || visitedBytes >= MAX_PAGE_BYTES
+          || skippedBytes >= MAX_PAGE_SKIPPED_BYTES;
     }
 
     /**
-     * Reads until the page is full or a key lacks the prefix. Returns where to resume, or null at
-     * the end.
+     * Reads until the page is full or a slot has many keys without the prefix. Returns where to
+     * resume, or null at the end.
      */
     byte @Nullable [] readRange(KeyRange range) {
       resumePosition = null;
@@ -159,7 +173,7 @@ public final class PinnedSnapshot {
       return resumePosition;
     }
 
-    /** Like {@link #readRange}, but seeks to the prefix in each slot. */
+    /** Like {@link #readRange}, but seeks past the other keys of a large slot. */
     byte @Nullable [] readSlots(KeyRange range) {
       byte[] position = range.start();
       for (int seeks = 0; seeks < MAX_PAGE_SEEKS && !isFull(); seeks++) {
@@ -191,6 +205,22 @@ public final class PinnedSnapshot {
       return true;
     }
 
+    /** Returns false if a seek should replace further steps. */
+    private boolean skipKey(Key key, int sizeBytes) {
+      if (key.getSlot() != lastSkippedSlot) {
+        lastSkippedSlot = key.getSlot();
+        skippedBytesBeforeSlot = skippedBytes;
+      }
+      skippedBytes += SKIPPED_KEY_OVERHEAD_BYTES + sizeBytes;
+      if (skippedBytes - skippedBytesBeforeSlot < SEEK_COST_BYTES) {
+        return true;
+      }
+      boolean isPastPrefix = Arrays.compareUnsigned(key.getBytes(), prefix.getBytes()) > 0;
+      resumePosition =
+          StoreKeys.encodeDataKey(key.getSlot() + (isPastPrefix ? 1 : 0), prefix.getBytes());
+      return false;
+    }
+
     private boolean visitKey(byte[] storeKey, byte @Nullable [] stored) {
       if (isFull()) {
         resumePosition = isReverse ? lastVisitedKey : storeKey;
@@ -198,11 +228,7 @@ public final class PinnedSnapshot {
       }
       Key key = StoreKeys.decodeDataKey(storeKey);
       if (!key.startsWith(prefix)) {
-        boolean isPastPrefix = Arrays.compareUnsigned(key.getBytes(), prefix.getBytes()) > 0;
-        resumePosition =
-            StoreKeys.encodeDataKey(
-                StoreKeys.decodeSlot(storeKey, 0) + (isPastPrefix ? 1 : 0), prefix.getBytes());
-        return false;
+        return skipKey(key, storeKey.length + (stored == null ? 0 : stored.length));
       }
       lastVisitedKey = storeKey;
       visitedBytes += storeKey.length + (stored == null ? 0 : stored.length);
