@@ -60,7 +60,7 @@ with temporary switches. One figure for each seed.
 |---|---|---|---|
 | None | 1,130, 1,188 | 1,532, 1,827 | 810, 902 |
 | The servers' detector, without the clients' | 1,188, 1,212 | 1,663, 1,745 | 786, 817 |
-| The clients', without the servers' | 782 | 1,335 | 329 |
+| The clients', without the servers' | 782, 737 | 1,335, 1,237 | 329, 337 |
 | All | 438, 381, 442 | 647, 483, 766 | 14, 0, 18 |
 | All, but a new leader still takes prepared holders for stalled | 449, 389, 438 | 733, 528, 717 | 24, 1, 21 |
 | All, but pools keep a failed server's permits, and get no early resend | 449, 391, 446 | 639, 537, 836 | 18, 2, 14 |
