@@ -113,7 +113,7 @@ public final class CheckCommand implements Callable<Integer> {
         FeedCheck feed =
             cluster == null || skipsFeed
                 ? null
-                : new FeedCheck(client, cluster.getConnectString(), seed, this::printLine);
+                : new FeedCheck(client, cluster.getConnectString(), tls, seed, this::printLine);
         HistoryLoad load = new HistoryLoad(client, seed)) {
       load.startClients(clientCount, attemptsPerSecond, tls.createClientOptions());
       List<String> violations = new ArrayList<>(runLoad(load, cluster));

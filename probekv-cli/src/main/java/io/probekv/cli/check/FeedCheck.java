@@ -2,6 +2,7 @@ package io.probekv.cli.check;
 
 import io.probekv.bench.driver.Namespace;
 import io.probekv.bench.history.FeedAudit;
+import io.probekv.cli.common.TlsOptions;
 import io.probekv.cli.backup.RestorableRange;
 import io.probekv.cli.backup.RestoreCommand;
 import io.probekv.cli.cluster.ClusterSettings;
@@ -49,6 +50,7 @@ final class FeedCheck implements AutoCloseable {
 
   private final ProbeKvClient client;
   private final String addresses;
+  private final TlsOptions tls;
   private final Random random;
   private final Consumer<String> log;
   private final Path directory = Files.createTempDirectory("probekv-check-");
@@ -59,10 +61,11 @@ final class FeedCheck implements AutoCloseable {
   private volatile long endTimestamp = Long.MAX_VALUE;
   private volatile Process backup;
 
-  FeedCheck(ProbeKvClient client, String addresses, long seed, Consumer<String> log)
+  FeedCheck(ProbeKvClient client, String addresses, TlsOptions tls, long seed, Consumer<String> log)
       throws IOException {
     this.client = client;
     this.addresses = addresses;
+    this.tls = tls;
     this.random = new Random(seed);
     this.log = log;
     FeedSummary summary = client.getFeedAdmin().setRetention(Duration.ofDays(2));
@@ -155,12 +158,12 @@ final class FeedCheck implements AutoCloseable {
 
   private Process startBackup() throws IOException {
     Process process =
-        Subcommands.createProcess(
+        tls.passCredentials(Subcommands.createProcess(
                 List.of("-Xmx512m"),
                 "backup",
                 "--connect=" + addresses,
                 "--continuous",
-                backupDirectory.toString())
+                backupDirectory.toString()))
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("log").toFile())
             .start();

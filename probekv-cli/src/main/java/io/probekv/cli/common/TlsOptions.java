@@ -19,6 +19,14 @@ public final class TlsOptions {
     return tlsDirectory != null;
   }
 
+  /** Gives the command of {@code process} the same credentials. */
+  public ProcessBuilder passCredentials(ProcessBuilder process) {
+    if (tlsDirectory != null) {
+      process.environment().put("PROBEKV_TLS_DIR", tlsDirectory.toString());
+    }
+    return process;
+  }
+
   public ClientOptions createClientOptions() {
     return tlsDirectory == null
         ? ClientOptions.DEFAULT
