@@ -2,13 +2,13 @@ package io.probekv.cli.check;
 
 import io.probekv.bench.driver.Namespace;
 import io.probekv.bench.history.FeedAudit;
-import io.probekv.cli.common.TlsOptions;
 import io.probekv.cli.backup.RestorableRange;
 import io.probekv.cli.backup.RestoreCommand;
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.FileTrees;
 import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.cli.common.Subcommands;
+import io.probekv.cli.common.TlsOptions;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.TransactionOptions;
 import io.probekv.client.feed.FeedBatch;
@@ -158,12 +158,13 @@ final class FeedCheck implements AutoCloseable {
 
   private Process startBackup() throws IOException {
     Process process =
-        tls.passCredentials(Subcommands.createProcess(
-                List.of("-Xmx512m"),
-                "backup",
-                "--connect=" + addresses,
-                "--continuous",
-                backupDirectory.toString()))
+        tls.passCredentials(
+                Subcommands.createProcess(
+                    List.of("-Xmx512m"),
+                    "backup",
+                    "--connect=" + addresses,
+                    "--continuous",
+                    backupDirectory.toString()))
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("log").toFile())
             .start();
