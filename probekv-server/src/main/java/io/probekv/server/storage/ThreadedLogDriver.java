@@ -17,7 +17,10 @@ final class ThreadedLogDriver implements LogDriver, AutoCloseable {
   /** With the thread's idle cycle of 200 ms, the saved sequence is less than a second old. */
   private static final long SEQUENCE_SAVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
-  /** Reclaiming visits every group, and may wake every loop, so it does not follow each sync. */
+  /**
+   * Reclaiming visits every group, and may wake every loop. So it follows each sync only while the
+   * log is too large.
+   */
   private static final long RECLAIM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final SharedLog log;
@@ -88,7 +91,9 @@ final class ThreadedLogDriver implements LogDriver, AutoCloseable {
       sizeBytes = log.getSizeBytes();
     }
     boolean isSpaceLow = writeBlocked || diskSpace.isLow();
-    if (isSpaceLow || System.nanoTime() - lastReclaimNanos >= RECLAIM_INTERVAL_NANOS) {
+    if (isSpaceLow
+        || log.exceedsSizeLimit()
+        || System.nanoTime() - lastReclaimNanos >= RECLAIM_INTERVAL_NANOS) {
       lastReclaimNanos = System.nanoTime();
       log.reclaimSpace(isSpaceLow);
     }

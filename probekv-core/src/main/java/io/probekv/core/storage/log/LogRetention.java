@@ -31,6 +31,10 @@ final class LogRetention {
     this.settings = settings;
   }
 
+  boolean exceedsSizeLimit() {
+    return index.getSizeBytes() > settings.retainedBytes();
+  }
+
   /**
    * Deletes the first segment if it is in excess and no longer needed, and returns whether it did.
    */

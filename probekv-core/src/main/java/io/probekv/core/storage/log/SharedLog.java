@@ -89,6 +89,11 @@ public final class SharedLog {
     return index.getSizeBytes();
   }
 
+  /** Returns whether the log is larger than its size limit. It visits no group. */
+  public boolean exceedsSizeLimit() {
+    return retention.exceedsSizeLimit();
+  }
+
   /**
    * Writes queued batches as one frame. Returns false, leaving them queued, if the disk is full.
    */
