@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeSet;
@@ -35,6 +36,7 @@ import org.rocksdb.RocksDB;
 final class DeletedKeysTest {
   private static final KeyRange QUEUE = new KeyRange(encodeKey(0), encodeKey(1_000_000));
   private static final byte[] VALUE = new byte[8];
+  private static final int MAX_SKIPPED_TOMBSTONES = 2500;
 
   @TempDir Path directory;
   @TempDir Path counterDirectory;
@@ -43,6 +45,26 @@ final class DeletedKeysTest {
   @CsvSource({"false, 2", "true, 2", "false, 3", "true, 3"})
   void pollOfAQueueStepsOverABoundedNumberOfTombstones(boolean isReverse, int clusterVersion)
       throws Exception {
+    // The write buffer would otherwise pass on its tombstones after any number of polls.
+    boolean flushesBuffer = clusterVersion == ClusterVersions.THIRD;
+
+    assertThat(pollQueue(isReverse, clusterVersion, flushesBuffer).getMax())
+        .isLessThan(MAX_SKIPPED_TOMBSTONES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pollsOfABufferedQueueKeepThatBoundOnAverage(boolean isReverse) throws Exception {
+    LongSummaryStatistics counts =
+        pollQueue(isReverse, ClusterVersions.THIRD, /* flushesBuffer= */ false);
+
+    assertThat(counts.getAverage()).isLessThan(MAX_SKIPPED_TOMBSTONES);
+  }
+
+  /** Empties a queue, and returns how many of RocksDB's tombstones each poll has stepped over. */
+  private LongSummaryStatistics pollQueue(
+      boolean isReverse, int clusterVersion, boolean flushesBuffer) throws Exception {
+    LongSummaryStatistics skippedCounts = new LongSummaryStatistics();
     try (StorageFixture fixture =
             new StorageFixture(directory, counterDirectory, clusterVersion, 16 << 20);
         Options options = new Options().setCreateIfMissing(true);
@@ -61,14 +83,14 @@ final class DeletedKeysTest {
         }
 
         assertThat(indexes).hasSize(pollIndex < 200 ? 100 : 0);
-        assertThat(threadCounters.getInternalDeleteSkippedCount()).isLessThan(2500);
+        skippedCounts.accept(threadCounters.getInternalDeleteSkippedCount());
         writeBatch(fixture, writer -> indexes.forEach(index -> writer.delete(encodeKey(index))));
-        // The write buffer would otherwise pass on its tombstones after any number of polls.
-        if (clusterVersion == ClusterVersions.THIRD && pollIndex % 5 == 0) {
+        if (flushesBuffer && pollIndex % 5 == 0) {
           fixture.awaitCallback(fixture.store::flush);
         }
       }
     }
+    return skippedCounts;
   }
 
   @ParameterizedTest

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -145,10 +146,10 @@ class ServerStorageTest {
             () -> {});
         fixture.awaitCallback(fixture.store::flush);
       }
-      for (int i = 0; i < 600 && !findTablesOfManyKeys().isEmpty(); i++) {
+      for (int i = 0; i < 600 && !findTablesOfKeys().isEmpty(); i++) {
         Thread.sleep(50);
       }
-      assertThat(findTablesOfManyKeys()).isEmpty();
+      assertThat(findTablesOfKeys()).isEmpty();
     }
   }
 
@@ -515,10 +516,19 @@ class ServerStorageTest {
   }
 
   /** Omits the tables that hold only the marker of the last run. */
-  private List<Path> findTablesOfManyKeys() throws IOException {
-    return findFiles("store/.*\\.sst").stream()
-        .filter(file -> file.toFile().length() > 2048)
-        .toList();
+  private List<Path> findTablesOfKeys() throws IOException {
+    List<Path> tables = new ArrayList<>();
+    for (Path file : findFiles("store/.*\\.sst")) {
+      try {
+        String contents = Files.readString(file, StandardCharsets.ISO_8859_1);
+        if (contents.length() > 2048 || !contents.contains("committed-run")) {
+          tables.add(file);
+        }
+      } catch (NoSuchFileException deletedByCompaction) {
+        // It no longer takes space.
+      }
+    }
+    return tables;
   }
 
   private Path findDataTable() throws IOException {

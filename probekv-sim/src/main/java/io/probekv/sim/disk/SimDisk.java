@@ -149,7 +149,6 @@ public final class SimDisk {
     bytes[random.nextInt(length)] ^= (byte) (1 << random.nextInt(8));
   }
 
-  /** Returns how many starts found the log damaged. */
   /** Destroys the log's last frame, although it was synced. The process must have ended. */
   public void zeroLastFrame() {
     files.zeroLastFrame();
@@ -159,6 +158,7 @@ public final class SimDisk {
     return getLogFiles().segments.values().stream().mapToLong(segment -> segment.length).sum();
   }
 
+  /** Returns how many starts found the log damaged. */
   public int getDamageCount() {
     return damageCount;
   }
