@@ -8,7 +8,6 @@ import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,6 +28,9 @@ public final class ScanState {
 
   private final List<Pin> pins = new ArrayList<>(0);
   private final List<Pin> discardedPins = new ArrayList<>(0);
+
+  /** The pins that {@link #findPin} can return. Their end slots never decrease. */
+  private final NavigableMap<Integer, Pin> widestPinsByFirstSlot = new TreeMap<>();
 
   /** The pinned striped counters whose stripes have not been read. */
   private final Set<Key> unreadCounters = new LinkedHashSet<>();
@@ -61,12 +63,21 @@ public final class ScanState {
 
   public void addPin(Pin pin) {
     pins.add(pin);
+    Pin existing = findPin(pin.firstSlot());
+    if (existing == null || existing.endSlot() < pin.endSlot()) {
+      widestPinsByFirstSlot
+          .subMap(pin.firstSlot(), pin.endSlot())
+          .values()
+          .removeIf(narrower -> narrower.endSlot() < pin.endSlot());
+      widestPinsByFirstSlot.put(pin.firstSlot(), pin);
+    }
   }
 
   /** Stops using the pins of a timestamp that turned out too early. */
   public void discardPins() {
     discardedPins.addAll(pins);
     pins.clear();
+    widestPinsByFirstSlot.clear();
   }
 
   /**
@@ -95,10 +106,8 @@ public final class ScanState {
 
   /** Returns the widest pin that has {@code slot}, or null. */
   public @Nullable Pin findPin(int slot) {
-    return pins.stream()
-        .filter(pin -> pin.firstSlot() <= slot && slot < pin.endSlot())
-        .max(Comparator.comparingInt(Pin::endSlot))
-        .orElse(null);
+    Map.Entry<Integer, Pin> entry = widestPinsByFirstSlot.floorEntry(slot);
+    return entry != null && slot < entry.getValue().endSlot() ? entry.getValue() : null;
   }
 
   /** Discards all that depends on the snapshot's timestamp. */
