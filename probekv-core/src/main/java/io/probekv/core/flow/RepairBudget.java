@@ -8,7 +8,7 @@ import io.probekv.protocol.peer.ShardMessage;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 
 /**
- * Bounds the packets that a loop sends because something is late: leader searches, vote queries,
+ * Bounds the packets that a loop sends because something is late: leader searches, queries about prepares,
  * owner checks, resends, relays and deadlock probes. Unbounded, they make everything else late too.
  *
  * <p>A charge never fails, so the first question about a delay is never postponed. Charges beyond
@@ -52,6 +52,7 @@ public final class RepairBudget {
         || message instanceof RelayedMessage
         || message instanceof ShardMessage.FindLeader
         || message instanceof ShardMessage.QueryVote
+        || message instanceof ShardMessage.QueryQueuedPrepares
         || message instanceof CoordinatorMessage.CheckOwners;
   }
 

@@ -129,7 +129,9 @@ public final class QueuedPrepareTracker implements LeaderComponent {
       for (ShardMessage.QueuedPrepare queued : report.prepares()) {
         context.state.getTransactions().recordQueuedPrepare(queued, report.timestamp());
       }
-      nextQueryMsByShard.replace(report.senderShardId(), context.loop.getMonotonicMs());
+      nextQueryMsByShard.replace(
+          report.senderShardId(),
+          context.loop.getMonotonicMs() + context.loop.getRepairBackoffMs());
       unansweredShardIds.remove(report.senderShardId());
       barrier.resumeReads();
     }
