@@ -41,6 +41,7 @@ final class PlacementClient {
   private final ServerStartup startup;
   private Set<Integer> unfitServerIds = Set.of();
   private long nextReportMs;
+  private long earliestReportMs;
   private int lastRecipientId;
   private int unansweredCount;
   private List<SlowServer> slowServers = List.of();
@@ -104,7 +105,9 @@ final class PlacementClient {
             .flatMap(report -> report.ledGroups().stream())
             .anyMatch(led -> led.group().id() != PLACEMENT_GROUP_ID),
         isCutOff());
-    if (loop.getMonotonicMs() >= nextReportMs || (isReportRequested && unansweredCount == 0)) {
+    long nowMs = loop.getMonotonicMs();
+    boolean isDue = nowMs >= nextReportMs || (isReportRequested && unansweredCount == 0);
+    if (isDue && nowMs >= earliestReportMs) {
       if (unansweredCount > 0) {
         router.suspectPlacementLeader(lastRecipientId);
       }
@@ -131,6 +134,7 @@ final class PlacementClient {
             startup.isReturning()));
     isReportRequested = false;
     unansweredCount++;
+    earliestReportMs = nowMs + ReportIntervals.getMinSpacingMs(map);
     nextReportMs =
         nowMs
             + (isCutOff()

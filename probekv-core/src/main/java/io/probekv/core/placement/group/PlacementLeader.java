@@ -9,7 +9,6 @@ import io.probekv.core.placement.planner.LoadPlanner;
 import io.probekv.core.placement.planner.RepairPlanner;
 import io.probekv.core.placement.planner.ReportTable;
 import io.probekv.core.placement.planner.RequestedTransfers;
-import io.probekv.core.placement.report.ReportIntervals;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Limits;
@@ -28,6 +27,7 @@ import io.probekv.protocol.peer.PlacementMessage.GroupReport;
 import io.probekv.protocol.peer.PlacementMessage.ReportAccepted;
 import io.probekv.protocol.peer.PlacementMessage.RunningRelease;
 import io.probekv.protocol.peer.PlacementMessage.ServerReport;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -47,9 +47,11 @@ public final class PlacementLeader {
   private final LoadPlanner loadPlanner;
   private final SplitPlanner splitPlanner;
   private final UpgradeFinalizer finalizer;
+  private final PlanSchedule planSchedule;
+  private final MapUpdateSender mapUpdates;
+  private final Int2LongOpenHashMap answerMicrosByServer = new Int2LongOpenHashMap();
   private final Map<Integer, ShardInfo> unrecordedGroups = new TreeMap<>();
   private final Map<Integer, Long> deletionMsByServer = new TreeMap<>();
-  private long lastPlanMs;
   private List<Integer> startingServerIds = List.of();
   private boolean isClusterBusy;
 
@@ -62,15 +64,17 @@ public final class PlacementLeader {
     reports.inheritDowntimes(group.getMap(), downtimes);
     actions = new ActionTable(loop, reports, settings);
     loadPlanner = new LoadPlanner(loop, reports, actions, settings);
-    lastPlanMs = loop.getMonotonicMs();
+    planSchedule = new PlanSchedule(loop);
     splitPlanner = new SplitPlanner(loop, group, reports, actions);
     finalizer = new UpgradeFinalizer(loop, group);
+    mapUpdates = new MapUpdateSender(loop, group);
   }
 
   public void handleRelease(int from, RunningRelease answer) {
     finalizer.recordRelease(from, answer);
   }
 
+  /** Answers a server once a turn, so a backlog of repeated reports costs one answer. */
   public void handleReport(int from, ServerReport report) {
     ClusterMap map = group.getMap();
     if (map.findServer(from) == null) {
@@ -86,14 +90,15 @@ public final class PlacementLeader {
         unrecordedGroups.merge(observed.id(), observed, ShardInfo::mergeWith);
       }
     }
-    List<MapDelta> deltas = group.findDeltasAfter(report.knownVersion());
-    if (deltas == null) {
-      loop.send(from, new FullMap(map));
+    long turnStartMicros = loop.getMonotonicMicros();
+    if (answerMicrosByServer.put(from, turnStartMicros) == turnStartMicros) {
+      return;
     }
+    List<MapDelta> deltas = mapUpdates.prepareUpdate(from, report.knownVersion());
     loop.send(
         from,
         new ReportAccepted(
-            deltas == null ? List.of() : deltas,
+            deltas,
             loadPlanner.getSlowServers(),
             map.placementGroup().hasMember(from) ? reports.listDowntimes() : List.of(),
             startingServerIds,
@@ -239,13 +244,7 @@ public final class PlacementLeader {
     ClusterMap map = indexedMap.getMap();
     reports.updateLiveness(map);
     actions.retireActions(indexedMap);
-    long elapsedMs = loop.getMonotonicMs() - lastPlanMs;
-    // A plan takes time proportional to the cluster's size, so its share of the loop is constant.
-    if (elapsedMs >= map.servers().size()) {
-      lastPlanMs += elapsedMs;
-      // Reports say nothing about a time in which this leader did not run.
-      planActions(map, Math.min(elapsedMs, ReportIntervals.getReportIntervalMs(map)));
-    }
+    planSchedule.runIfDue(map, elapsedMs -> planActions(map, elapsedMs));
     actions.sendDirectives(indexedMap);
     splitPlanner.sendDirectives();
   }
