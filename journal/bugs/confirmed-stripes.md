@@ -21,3 +21,24 @@ alone (`StripeLossTest`). Restoring them would let that money be spent twice. Th
 It takes effect at `upgrade finalize`, when existing stripes are unused until their confirmation.
 
 **Test.** `AcceptLossTest.creditsAvoidStripesThatAReplicaOfTheHomeKeyHasNotLogged`.
+
+## Confirmation on a quorum would lose acknowledged credits
+
+While a zone is down no counter gains stripes, and on 39 simulated servers that kept the busiest loop at 90% instead of 64%. Three
+cheaper rules were examined by reading, and none was built.
+
+| Rule | Why it fails |
+|---|---|
+| Confirm on a quorum | The bug above returns. A counter that had one stripe and gains a second also loses credits that today go to the first, and survive. |
+| The same, only for a counter without confirmed stripes | This seemed free: its credits otherwise go to the home key, on the same two disks. But leases outlive those disks by 2 s, or 50 ms per server. Credits in that time are acknowledged and then lost, whereas today they fail. `stripe-credits-lost.py` checks exactly those. |
+| The same, with shorter leases | The window only shrinks, and each renewal is a message to the home shard. |
+
+A correct rule needs the listing to be recoverable from the stripes themselves:
+
+1. A stripe stores its totals at each opening, with the listing's position in the home log. Today only the home value knows which earlier credits a listing has taken.
+2. Each shard indexes its open stripes by home slot.
+3. A resumed shard asks every other shard for the stripes that were opened after its surviving log's end. Until all have answered, it cannot know which of
+   its keys are incomplete, so it serves no read, even while an unrelated shard is down.
+
+The third step costs availability after every accepted loss, to gain throughput during a zone's outage. Idle counters keep their stripes, so only a counter that first
+becomes hot during the outage is affected.

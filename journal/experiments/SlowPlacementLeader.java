@@ -64,16 +64,24 @@ public final class SlowPlacementLeader {
     pauseServers(cluster, memberIds);
     for (int second = 0; second < seconds; second += 5) {
       TrafficSample sample = new TrafficSample(cluster, 5000);
-      System.out.printf("slowdown %d, leader %d, version %d%n", cpus.get(0).slowdown,
-          cluster.getLeaderId(ClusterMap.PLACEMENT_GROUP_ID), cluster.getServer(1).getMap().version());
+      System.out.printf(
+          "slowdown %d, leader %d, version %d%n",
+          cpus.get(0).slowdown,
+          cluster.getLeaderId(ClusterMap.PLACEMENT_GROUP_ID),
+          cluster.getServer(1).getMap().version());
       for (MeasuredCpu cpu : cpus) {
-        System.out.printf("  %d turns, %d ms of CPU, longest turn %d us%n",
+        System.out.printf(
+            "  %d turns, %d ms of CPU, longest turn %d us%n",
             cpu.turnCount, cpu.totalMicros / 1000, cpu.maxTurnMicros);
         cpu.turnCount = cpu.totalMicros = cpu.maxTurnMicros = 0;
         cpu.slowdown = second >= 5 ? Integer.parseInt(arguments[1]) : 1;
       }
-      sample.getPlacementBytesByType().forEach((type, bytes) ->
-          System.out.printf("  %s=%d/%dKB", type, sample.getCountsByType().get(type), bytes / 1000));
+      sample
+          .getPlacementBytesByType()
+          .forEach(
+              (type, bytes) ->
+                  System.out.printf(
+                      "  %s=%d/%dKB", type, sample.getCountsByType().get(type), bytes / 1000));
       System.out.println();
     }
   }
@@ -86,6 +94,7 @@ public final class SlowPlacementLeader {
       server.getProcess().pause();
       simulator.scheduleMs(2000, server.getProcess()::resume);
     }
-    simulator.scheduleMs(100_000 / cluster.getServers().size(), () -> pauseServers(cluster, memberIds));
+    simulator.scheduleMs(
+        100_000 / cluster.getServers().size(), () -> pauseServers(cluster, memberIds));
   }
 }

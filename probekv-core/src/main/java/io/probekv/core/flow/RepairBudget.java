@@ -8,8 +8,9 @@ import io.probekv.protocol.peer.ShardMessage;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 
 /**
- * Bounds the packets that a loop sends because something is late: leader searches, queries about prepares,
- * owner checks, resends, relays and deadlock probes. Unbounded, they make everything else late too.
+ * Bounds the packets that a loop sends because something is late: leader searches, queries about
+ * prepares, owner checks, resends, relays and deadlock probes. Unbounded, they make everything else
+ * late too.
  *
  * <p>A charge never fails, so the first question about a delay is never postponed. Charges beyond
  * the budget become a backoff, which every repetition adds to its interval. See

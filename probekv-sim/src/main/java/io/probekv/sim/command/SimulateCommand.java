@@ -9,6 +9,7 @@ import io.probekv.sim.fleet.CountersCommand;
 import io.probekv.sim.fleet.RecoveryCommand;
 import io.probekv.sim.fleet.TimelineCommand;
 import io.probekv.sim.placement.FleetCommand;
+import io.probekv.sim.placement.ScaleCommand;
 import io.probekv.sim.raft.RaftCommand;
 import java.util.Arrays;
 import picocli.CommandLine;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Option;
       RaftCommand.class,
       RestartsCommand.class,
       FleetCommand.class,
+      ScaleCommand.class,
       TimelineCommand.class,
       CountersCommand.class,
       RecoveryCommand.class,

@@ -1,6 +1,9 @@
 package io.probekv.sim.placement;
 
+import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.RaftMessage;
+import io.probekv.protocol.wire.Codec;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimCluster;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -11,15 +14,23 @@ import java.util.TreeMap;
 
 /** The messages between servers during one interval of a simulation. */
 final class TrafficSample {
+  private static final Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
+
   private final Map<Class<?>, long[]> countsByType = new HashMap<>();
   private final Int2LongOpenHashMap countsByServer = new Int2LongOpenHashMap();
   private final Map<Integer, IntOpenHashSet> peersByServer = new HashMap<>();
   private final Int2LongOpenHashMap raftCountsByServer = new Int2LongOpenHashMap();
+  private final Map<String, Long> placementBytesByType = new TreeMap<>();
   private final double durationSeconds;
 
   /** Runs {@code cluster} for {@code durationMs}, and counts its messages. */
   TrafficSample(SimCluster cluster, long durationMs) {
-    durationSeconds = durationMs / 1000.0;
+    this(cluster, () -> cluster.getSimulator().runForMs(durationMs));
+  }
+
+  /** Counts the messages of {@code cluster} while {@code scenario} runs it. */
+  TrafficSample(SimCluster cluster, Runnable scenario) {
+    long startMs = cluster.getSimulator().getNowMs();
     Runnable removeFilter =
         cluster
             .getNetwork()
@@ -30,8 +41,9 @@ final class TrafficSample {
                   }
                   return true;
                 });
-    cluster.getSimulator().runForMs(durationMs);
+    scenario.run();
     removeFilter.run();
+    durationSeconds = (cluster.getSimulator().getNowMs() - startMs) / 1000.0;
   }
 
   private void countMessage(Envelope envelope) {
@@ -41,12 +53,20 @@ final class TrafficSample {
     if (envelope.message() instanceof RaftMessage) {
       raftCountsByServer.addTo(envelope.from(), 1);
       raftCountsByServer.addTo(envelope.to(), 1);
+    } else if (envelope.message() instanceof PlacementMessage message) {
+      placementBytesByType.merge(
+          message.getClass().getSimpleName(), (long) CODEC.encode(message).length, Long::sum);
     }
     peersByServer.computeIfAbsent(envelope.from(), id -> new IntOpenHashSet()).add(envelope.to());
   }
 
   long getMessageCount() {
     return countsByType.values().stream().mapToLong(count -> count[0]).sum();
+  }
+
+  /** Returns the encoded bytes of the placement messages, the only ones that can hold a map. */
+  Map<String, Long> getPlacementBytesByType() {
+    return placementBytesByType;
   }
 
   Map<String, Long> getCountsByType() {

@@ -43,7 +43,9 @@ final class ReportBacklogTest {
     List<Envelope> maps = recordAnswers(cluster, report, FullMap.class);
 
     for (int i = 0; i < 5000; i++) {
-      cluster.getSimulator().scheduleMicros(200L * i, () -> cluster.getNetwork().deliverMessage(report));
+      cluster
+          .getSimulator()
+          .scheduleMicros(200L * i, () -> cluster.getNetwork().deliverMessage(report));
     }
     cluster.getSimulator().runForMs(1001);
 
@@ -59,7 +61,8 @@ final class ReportBacklogTest {
     ClusterMap map = InitialMap.build(1, SimCluster.listMembers(1000), 4000);
     List<Envelope> reports = network.recordMessages(sent -> sent.message() instanceof ServerReport);
 
-    new SimServer(network, map.servers().get(0), map, NodeSettings.DEFAULT, 1, new SimDisk(simulator))
+    new SimServer(
+            network, map.servers().get(0), map, NodeSettings.DEFAULT, 1, new SimDisk(simulator))
         .startProcess(true);
     simulator.runForMs(5000);
 
@@ -88,7 +91,14 @@ final class ReportBacklogTest {
         sent.from(),
         sent.to(),
         new ServerReport(
-            -1, report.clusterVersion(), report.uptimeMs(), false, report.loops(), null, false, false));
+            -1,
+            report.clusterVersion(),
+            report.uptimeMs(),
+            false,
+            report.loops(),
+            null,
+            false,
+            false));
   }
 
   private static List<Envelope> recordAnswers(SimCluster cluster, Envelope report, Class<?> type) {

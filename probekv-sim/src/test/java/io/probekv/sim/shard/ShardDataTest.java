@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,6 +93,24 @@ class ShardDataTest {
         .isEqualTo(new StripedCounter(10, 3).encodeValue());
     assertThat(StoredValues.decodeValue(data.readAt(key, 300)))
         .isEqualTo(new StripedCounter(15, 3).encodeValue());
+  }
+
+  @Test
+  void debitsOfAStripedCounterDoNotCopyItsSums() {
+    Key key = Key.of("counter");
+    EpochSums sums =
+        EpochSums.addAll(
+            IntStream.rangeClosed(1, 200).mapToObj(index -> EpochSums.of(index, 0, 1)).toList());
+    data.addStripes(sums.toWrite(new Write.AddStripes(key, 0, 200)), 0, 100);
+    long dirtyBytes = data.getDirtyBytes();
+
+    for (int i = 1; i <= 100; i++) {
+      data.addDelta(key, -1, 100 + i);
+    }
+
+    assertThat(data.getDirtyBytes() - dirtyBytes).isLessThan(sums.getBytes().length);
+    assertThat(StoredValues.decodeValue(data.readLatest(key)))
+        .isEqualTo(new StripedCounter(-100, 200, sums).encodeValue());
   }
 
   @Test
