@@ -15,9 +15,9 @@ before that turn, or that arrived in it, had its 1.6 s in addition.
 Failing the command at once, like a plain one, would not help a command that arrives during the turn, and in one run a later turn was as long.
 
 The first guess, that the replicas' disk reads fill the turn, was wrong: 12 replicas took as long as 192. The time went into loading and linking classes.
-So a server now commits one transaction on an in-memory cluster before it listens. On one CPU of a busy machine:
+So a server now commits one transaction on an in-memory cluster before its node starts. A new cluster skips that: doing it at every start cost CI about a second of CPU for each server. On one CPU of a busy machine:
 
-| Before listening | It takes | The start turn, 12 and 192 replicas | The slowest reply, 12 and 192 replicas |
+| Before the start | It takes | The start turn, 12 and 192 replicas | The slowest reply, 12 and 192 replicas |
 |---|---|---|---|
 | Nothing | | 408 and 239 ms | 829 and 782 ms |
 | One isolated node, on a busier machine | Not timed | Not timed | 204 to 426 and 440 to 759 ms, in four runs each |

@@ -126,7 +126,6 @@ public final class Server {
 
   /** Listens, waits until the server is a member of a cluster, and starts its replicas. */
   public void start() throws IOException {
-    WarmUp.loadNodeClasses();
     network.authenticator().watchFiles(httpGroup);
     if (settings.blockedPeersFile() != null) {
       network.blockedPeers().watchFile(settings.blockedPeersFile(), acceptorGroup);
@@ -165,6 +164,9 @@ public final class Server {
 
     network.authenticator().markMember();
     monitor.markUnready("reading the data directory");
+    if (!assignment.isBootstrapping()) {
+      WarmUp.loadNodeClasses();
+    }
     ServerStorage openedStorage =
         ServerStorage.open(
             directory,

@@ -18,7 +18,8 @@ public final class WarmUp {
 
   /**
    * Loads and links the classes that a node needs to start and commit. Otherwise its loop would do
-   * that in turns of up to a second, in which no request's timeout fires. Call it before listening.
+   * that in turns of up to a second, in which no request's timeout fires. A new cluster has no
+   * clients yet, and does not need it.
    */
   public static void loadNodeClasses() {
     runTask(() -> WarmUpCluster.runTransactions(/* commitCount= */ 1, TIMEOUT_MS));

@@ -6,6 +6,7 @@ import io.probekv.core.node.Node;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.node.ServerContext;
 import io.probekv.core.placement.ActiveVersion;
+import io.probekv.core.placement.PlacementSettings;
 import io.probekv.core.placement.map.InitialMap;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
@@ -32,6 +33,14 @@ final class WarmUpCluster {
   private static final int SHARD_COUNT = 6;
   private static final long CACHE_BYTES = 2 << 20;
   private static final long STOP_TIMEOUT_MS = 5000;
+
+  /** The balancer would write its actions to the server's log. */
+  private static final PlacementSettings WITHOUT_BALANCING =
+      new PlacementSettings(
+          PlacementSettings.DEFAULT.rebuildDelayMs(),
+          PlacementSettings.DEFAULT.warmUpMs(),
+          PlacementSettings.DEFAULT.balanceIntervalMs(),
+          /* isBalancingEnabled= */ false);
 
   private final List<ServerLoop> loops = new ArrayList<>();
   private final CompletableFuture<Boolean> result = new CompletableFuture<>();
@@ -96,7 +105,7 @@ final class WarmUpCluster {
             new DiscardingLog(loop),
             new MemoryStore(loop),
             new ServerContext(
-                NodeSettings.DEFAULT.withCacheBytes(CACHE_BYTES),
+                NodeSettings.DEFAULT.withCacheBytes(CACHE_BYTES).withPlacement(WITHOUT_BALANCING),
                 map,
                 ActiveVersion.createNewest(),
                 true,
