@@ -119,6 +119,8 @@ Hot keys and cold data, the other two candidates, are 2% of a typical payment.
 
 ## Three servers on 12 cores, 75,000 payments a second
 
+These figures are of `d019e2ef`. [three-server-profile.md](three-server-profile.md) has those after the flat data path, and the plan for 240,000 a second.
+
 `trace/run-one-machine 75000` of the patch ran three times for 120 s on an idle 32-core machine, with under 3 s of steal time in each. All met the SLO and
 passed the audit. Commas separate the runs.
 
