@@ -26,6 +26,7 @@ import io.probekv.protocol.wire.WireReader;
 import io.probekv.server.storage.ServerIdentity;
 import io.probekv.server.storage.StorageSettings;
 import io.probekv.transport.Addresses;
+import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -209,7 +210,9 @@ final class BinaryPortTest {
             .getOutputStream()
             .write(incompleteFrame, 0, incompleteFrame.length - (index << 18));
       }
-      assertThat(readUntilClosed(sockets.get(0))).isEmpty();
+      // An upload of over 100 ms gets progress notices, which answer no request.
+      assertThat(readRepliesUntilClosed(sockets.get(0)).entrySet())
+          .allMatch(Map.entry(Long.MAX_VALUE, new Reply.Ok())::equals);
     } finally {
       for (Socket socket : sockets) {
         socket.close();
@@ -243,12 +246,27 @@ final class BinaryPortTest {
     var input = new DataInputStream(socket.getInputStream());
     Map<Long, Reply> repliesById = new HashMap<>();
     while (repliesById.size() < replyCount) {
-      WireReader frame = new WireReader(input.readNBytes(input.readInt()));
-      while (frame.hasRemaining()) {
-        repliesById.put(frame.readVarLong(), Reply.CODEC.read(frame));
-      }
+      readFrame(input, repliesById);
     }
     return repliesById;
+  }
+
+  private static Map<Long, Reply> readRepliesUntilClosed(Socket socket) throws IOException {
+    var input =
+        new DataInputStream(new ByteArrayInputStream(socket.getInputStream().readAllBytes()));
+    Map<Long, Reply> repliesById = new HashMap<>();
+    while (input.available() > 0) {
+      readFrame(input, repliesById);
+    }
+    return repliesById;
+  }
+
+  private static void readFrame(DataInputStream input, Map<Long, Reply> repliesById)
+      throws IOException {
+    WireReader frame = new WireReader(input.readNBytes(input.readInt()));
+    while (frame.hasRemaining()) {
+      repliesById.put(frame.readVarLong(), Reply.CODEC.read(frame));
+    }
   }
 
   private static Socket openSocket() throws IOException {
