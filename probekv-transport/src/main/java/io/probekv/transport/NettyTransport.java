@@ -102,7 +102,7 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
   }
 
   private @Nullable ChannelFuture connectResolved(InetSocketAddress resolved) {
-    if (closed) {
+    if (closed || runtime.eventLoop().isShuttingDown()) {
       return null;
     }
     // In handlerAdded, Netty would only log an error and leave the connection silent.
