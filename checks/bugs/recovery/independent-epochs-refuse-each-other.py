@@ -1,4 +1,4 @@
-# resources: cpus=1 memory_gb=3 seconds=70
+# resources: cpus=3 memory_gb=3 seconds=70
 
 """Two halves of a cluster that each accept the loss of other shards while the other is stopped must serve together.
 
