@@ -222,7 +222,10 @@ class ProcessCluster:
 
     def run_checked(self, name: str, *arguments: object, connect: str | None = None) -> str:
         exit_code, output = self.run_command(name, *arguments, connect=connect)
-        require_setup(exit_code == 0, f"probekv {name} {arguments} exited with {exit_code}: {output[:1500]} ... {output[1500:][-500:]}")
+        require_setup(
+            exit_code == 0,
+            f"probekv {name} {arguments} exited with {exit_code}: {output[:1500]} ... {output[1500:][-500:]}",
+        )
         return output
 
     def get_status(self, connect: str | None = None) -> Any:
