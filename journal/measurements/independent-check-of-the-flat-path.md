@@ -22,7 +22,7 @@ The machine's load average was 50 to 150 on 32 CPUs, and the JVMs had no optimiz
 | Finding | Evidence | State |
 |---|---|---|
 | A scan of a prefix without a hash tag opened an iterator for each expiry partition in each slot | With 88,000 keys and many TTLs, one scan was still open after 218 s. With 60,000 keys, six TTLs and no table file, 100 matching keys took 5.1 and 5.4 s, against 1.4 and 1.3 s at `34bb33cc`. | Fixed by `0f34770e`, with `PinnedSnapshotTest`. Run 7 then verified every key, with two such scans, in 13 s. |
-| `probekv check --tls-dir` did not pass its credentials to its backup | "the continuous backup did not catch up". That code was older than `34bb33cc`. | Fixed by `caa40e18`. It has no test, and was not rerun. |
+| `probekv check --tls-dir` did not pass its credentials to its backup | "the continuous backup did not catch up". That code was older than `34bb33cc`. | Fixed by `caa40e18`. The command passes at `bc568736`. It has no regression test. |
 
 From the code, the first fix still seeks in every partition for each slot with over 64 KiB of other keys. A store above about 4 GiB with many TTL lengths
 therefore keeps that cost. This was not measured.
@@ -43,6 +43,7 @@ Servers have 512 MiB of heap and a write buffer of 20 MiB, and had up to 17 sort
 | 5 | `74b36863` | As 2, with the client of 1.1.0, cache 128 MiB and a restore | 9 restarts, then empty disk, split, kill of all | 8,788 | 1,015,816 | 1,160,576 | 0 |
 | 6 | `74b36863` | 4 servers, small values, a restore | 7: drain, full disk, truncated and corrupt table file, split, kill; also a pause of all processes for about 160 s | 6,861 | 811,779 | 1,301,287 | 0 |
 | 7 | `19bcced2` | Standalone, prefix scans | 7: splits, kills (two with a staged run) | 5,733 | 664,360 | 1,122,684 | 0 |
+| 8 | `bc568736` | 3 servers, cache 48 MiB, prefix scans, a restore | 6: old and empty disk, kill of all, kill with a staged run, pause, split | 4,835 | 561,485 | 1,150,490 | 0 |
 
 No server exited by itself. As a control, another client changed 402 keys during a short run. The check reported 792 violations of five rules.
 
@@ -57,6 +58,8 @@ No server exited by itself. As a control, another client changed 402 keys during
 | [Queue scans](../experiments/model-check/queue_scans.py) over 298,795 deletions | `19bcced2` | 1,261 scans were right |
 | `probekv bench` with a kill, a pause and a partition: `thrash`, `upgrade-storm`, `cycles`, `hot-key`, `hot-counter`, `ordered-locking` | `19bcced2` | Six audits passed, with 292,196 payments. One of 886 cycles took 2.03 s, and 155 others ended through a lost lock. |
 | `probekv check`, 7 servers, TLS, 3 kills | `74b36863` | No verdict, because of the second finding |
+| `probekv check`, 3 servers, TLS, 2 kills and a pause in 20 s | `bc568736` | Passed, with 4,726 committed attempts |
+| Replay check, 3 servers with 2 loops, 4 faults in 45 s | `bc568736` | 0 violations in 9,873 operations |
 
 Two guesses were wrong. The rule that selects among a key's copies in the expiry partitions held for every order of TTLs that was drawn. So did the
 empty ranges of scans beside ingested runs.
@@ -64,9 +67,10 @@ empty ranges of scans beside ingested runs.
 ## Not covered
 
 - Power loss. SIGKILL keeps the page cache, so nothing here would notice a missing `fdatasync`.
-- TLS under faults, and the shared connections of clusters with seven or more servers.
+- TLS beyond that one run, and the shared connections of clusters with seven or more servers.
 - The 2 s of deadlock detection, goodput under contention, and the time until a server is ready.
 - More than 3,000 transactions a second, stores above 1 GiB, merges in several steps, and a key filter at its size limit.
+- The upgrade and the idle shards were not repeated at `bc568736`, and no later commit was checked.
 - Damaged blob files, two lost disks, `accept-loss`, and `python3 -m checks`.
 - The model check's rule for late expiry allows over 30 s. Only the replay check tests the documented bounds.
 - With caches of 2 to 32 MiB, many snapshot reads got `UNAVAILABLE`, which is allowed. Their share was not compared with `34bb33cc`.
