@@ -81,7 +81,7 @@ A sample's role is its outermost caller, except that applying always counts as a
 | Feed and expiry | | | 0.7 |
 | Others | 0.4 | 0.3 | 0.6 |
 
-**No method takes 3%.** Saturated, the largest are `KeyPrefetcher.prefetchKeys` (0.9), `HashIndex.findFrom` (0.7), `TypeCodec.writeValue` (0.6), `WireReader.readVarLong`, `KeyView.hasKeyBytes` and
+**No Java method takes 3%.** Saturated, the largest are `KeyPrefetcher.prefetchKeys` (0.9), `HashIndex.findFrom` (0.7), `TypeCodec.writeValue` (0.6), `WireReader.readVarLong`, `KeyView.hasKeyBytes` and
 `ServerLoop.send` (0.5 each; the last has the patch's counter). The first twenty add up to about 8 µs. Virtual and interface dispatch takes 0.9 at 140,000/s.
 
 | For each payment | 140,000/s | Saturated | Production |
@@ -110,7 +110,7 @@ The rows cover seconds 11 to 33 on all three servers. A turn, write or sync that
 | Log writes of 10 ms or more | 33, 24 | 12, 23 | 31, 86 |
 | Log syncs of 10 ms or more | 36, 40 | 13, 16 | **190, 215** |
 
-- **In `payments`, no stall explains p99.** The worst second had 278 ms, and nothing in it took over 19 ms. With nine shards, a second had 971 ms and nothing over 14 ms. So payments queued.
+- **In `payments`, no stall explains p99.** The worst second had 278 ms, and nothing in it took over 19 ms. So payments queued.
   Where is an inference, since no payment was traced: group transfers are 1.06% of the payments and so decide p99, each of their steps waits for a turn of a full loop, and
   they hold their wallets meanwhile. The saturated run had ten times the wallets, and no failure. Some server collects every 0.4 s, which can start such a queue.
 - **In production, the log waited for the disk.** p99 stayed below 40 ms until second 26, and was then 105 to 758 ms. Seconds 30 and 31 had syncs of 116 to 215 ms, and 5.2 s of
@@ -142,11 +142,11 @@ Six further runs measured the host instead of the code, and rank nothing:
 ## What 240,000 a second needs
 
 Two budgets apply. With 15% of slack, **all threads may take 42.5 µs, and six leading loops 21.** They take 55.4 and 35.2. Moving work fixes only the second, and ends at 217,000 with no slack.
-A bound is what the profile attributes to the work, less the prototype's cost where it has one. No step was measured as a change, and bounds 2 and 4 overlap.
+A bound is what the profile attributes to the work, less the prototype's cost where it has one. Only a part of step 1 was built, and bounds 2 and 4 overlap.
 
 | | Step | Bound, saturated | Rate at the bound, alone | Risk |
 |---|---|---|---|---|
-| 1 | **Move sockets, TLS and the peers' codec to an I/O thread.** | 8.8 from the leading loops; 15.1 at 140,000/s, and 33.2 in production | 217,000 | Each hop gains two hand-offs, and group transfers depend on hops. |
+| 1 | **Move sockets, TLS and the peers' codec to an I/O thread.** | 8.8 from the leading loops; 15.1 at 140,000/s, and 33.2 in production | 217,000 | Each hop gains two hand-offs, and group transfers depend on hops. [For RESP](../decisions/resp-throughput.md) it raised the total CPU. |
 | 2 | **Run an uncontended call to the loop's own shard in one pass.** That is 84% of the calls. Each is now two queued messages, with state at both ends. | 18.7 from both budgets: coordinator and leader take 20.4, and the prototype 1.7 | 327,000 | The largest bound and the least likely. [The coordinator](../decisions/coordinator-cost.md) gained 25% and [the leader](../decisions/flat-locks.md) 10% from flat data. It must keep the prefetching. |
 | 3 | **Put followers on the loop that leads nothing.** | 3.0 from the leading loops | 182,000 | A replica's loop is its shard id modulo the loop count, and would have to change with its role. That loop would be 70% busy, so it cannot also do step 1. |
 | 4 | **Find a key once,** with its lock in its entry of the value table. | 5.5 from both: values, filter and lock table take 8.9, and the prototype 3.4 | 197,000 | Locks on uncached keys need entries. |
@@ -157,6 +157,22 @@ Steps 1 and 3 leave 23.4 µs on the leading loops. Then steps 2, 4 and 5 must st
 Two other limits come before it. At 28 µs a payment the load generator needs 6.7 cores, so more client threads, which means more packets. And 200 wallets already fail payments at 140,000/s.
 
 For production, step 1 comes first by far: its role is 46% of the leading loops, while the feed and expiry take 1% in this interval. Its slow syncs need a trace of the disk.
+
+## A thread for sends moves 2 µs and costs 4
+
+[send-thread.patch](../experiments/send-thread.patch) is the cheapest part of step 1: one thread makes a server's write system calls. It is **unsafe**, since it has no back pressure and can write to a reused descriptor.
+It ran only on one standalone server with one loop and two CPUs, under 400 closed-loop clients with 200,000 customers and 2,000 wallets. The variants alternated, at 0.1 packets a payment.
+The four vCPUs waited 19 to 52 s for the host in each run, and the loop was never over 58% busy. Every audit passed.
+
+| | Without | With `-DsendThread=true` |
+|---|---|---|
+| The loop in the kernel | 5.5, 5.5, 5.5 | 3.5, 3.3, 2.9 |
+| The new thread | | 5.1, 3.7, 3.9 |
+| The loop in user mode | 25.5, 20.4, 24.8 | 25.5, 25.2, 23.2 |
+| Committed a second | 18,171, 22,162, 10,943 (6,255 failed) | 17,342, 18,023, 22,210 |
+
+The rates rank nothing. The loop saves 2 to 2.6 µs of kernel time, and the server spends about 2 more in all. So step 1 probably raises the total that the other steps must cut, and its 217,000 is too high.
+The patch has not run on three servers, with TLS or on an idle machine.
 
 ## Wrong guesses
 
