@@ -107,8 +107,8 @@ final class GrantScheduler {
       LockOwner donor = waitingOwners.get(donorId);
       Waiter donorWaiter =
           donor == null || donor == waiter.owner ? null : waiter.lock.findWaiter(donor);
-      if (donorWaiter != null && mustPrecede(waiter, donorWaiter)) {
-        effectiveAge = Math.min(effectiveAge, donorWaiter.effectiveAge - 1);
+      if (donorWaiter != null && donorWaiter.effectiveAge - 1 < effectiveAge && mustPrecede(waiter, donorWaiter)) {
+        effectiveAge = donorWaiter.effectiveAge - 1;
       }
     }
     waiter.inheritedAtMs = loop.getMonotonicMs();
@@ -134,10 +134,11 @@ final class GrantScheduler {
   /** Of two waiters that are each other's donors, the one that is the nearer donor goes last. */
   private static boolean mustPrecede(Waiter waiter, Waiter donor) {
     int donorIndex = waiter.inheritedAge.donors().indexOf(donor.owner.getTxnId());
-    return donorIndex >= 0
-        && donor.inheritedAge.donors().stream()
-            .limit(donorIndex + 1)
-            .noneMatch(waiter.owner.getTxnId()::equals);
+    if (donorIndex < 0) {
+      return false;
+    }
+    int waiterIndex = donor.inheritedAge.donors().indexOf(waiter.owner.getTxnId());
+    return waiterIndex < 0 || waiterIndex > donorIndex;
   }
 
   void expireInheritedAges(long ttlMs) {

@@ -187,11 +187,12 @@ public final class Lock {
   @Nullable Waiter findWaiter(LockOwner owner) {
     Waiter ofOwner = owner.firstWaiter;
     if (ofOwner == null
+        || getWaiterCount() == 0
         || (Math.min(owner.getWaiterCount(), getWaiterCount()) > MAX_SEARCH_LENGTH
             && !requireQueue().containsOwner(owner))) {
       return null;
     }
-    for (Waiter queued : getWaiters()) {
+    for (Waiter queued : requireQueue().waiters) {
       if (ofOwner == null) {
         break;
       }
