@@ -26,12 +26,16 @@ One design decision each, with every option's figures.
 - [cold-start-time](decisions/cold-start-time.md): A cold start takes its time from the shards' logs, and a lease would stop shards that serve today
 - [commit-attempts](decisions/commit-attempts.md): Commit attempts and reader windows
 - [commit-protocol](decisions/commit-protocol.md): The commit protocol
+- [commit-round-trip](decisions/commit-round-trip.md): Fewer hops in the two-shard commit gain 1 to 3 ms, and do not make twelve machines meet the SLO
 - [congestion](decisions/congestion.md): Congestion that feeds itself
+- [connection-budget](decisions/connection-budget.md): Client connections get only the descriptors that files and peers do not need
 - [connection-shares](decisions/connection-shares.md): One connection's share of a server's limits
 - [contention-admission](decisions/contention-admission.md): Contention admission
 - [contention-report](decisions/contention-report.md): Naming the cause of slow payments
+- [coordinator-cost](decisions/coordinator-cost.md): Arrays and a write cursor remove a quarter of the coordinator's cost, not two thirds
 - [coordinator-structure](decisions/coordinator-structure.md): The structure of the coordinator and the RESP adapter
 - [counter-windows](decisions/counter-windows.md): Collapse at a hot counter
+- [cycle-lifetime](decisions/cycle-lifetime.md): The lifetime of a cycle sets the capacity of contended keys
 - [damaged-files](decisions/damaged-files.md): Damage to any file of a data directory
 - [dashboard](decisions/dashboard.md): The dashboard check
 - [deadlock-detector](decisions/deadlock-detector.md): Deadlock detector
@@ -42,11 +46,16 @@ One design decision each, with every option's figures.
 - [design-review](decisions/design-review.md): Design review
 - [direct-lock-steps](decisions/direct-lock-steps.md): Direct lock steps
 - [early-lock-release](decisions/early-lock-release.md): Early lock release with commit dependencies
+- [encoded-writes](decisions/encoded-writes.md): Writes stay encoded, and a follower's entry decodes in 0.17 µs a payment
 - [event-loop](decisions/event-loop.md): Event loops and transport
+- [expiry-partitions](decisions/expiry-partitions.md): Expired values are dropped by partition, with one range deletion each
 - [failure-at-peak](decisions/failure-at-peak.md): Failure at peak
+- [failure-detector](decisions/failure-detector.md): A learned failure detector cuts the slowest payment of a pause from 2 s to 0.7 s
 - [failure-reasons](decisions/failure-reasons.md): A failure carries a reason id, and one function reads the texts of 1.1.0
 - [fan-in](decisions/fan-in.md): Fan-in at hot keys
 - [feature-packages](decisions/feature-packages.md): Stripes, expiry and the feed get one package in each layer, not one in all
+- [feed-cost](decisions/feed-cost.md): The feed copies a commit's bytes, and a lease keeps only what is unsaved
+- [flat-locks](decisions/flat-locks.md): Flat locks cut a shard leader's allocation by two thirds, and its CPU much less
 - [fleet-measurement](decisions/fleet-measurement.md): Measuring a run on hundreds of machines
 - [grant-order](decisions/grant-order.md): Granting first to waiters that block others
 - [history-check](decisions/history-check.md): The history check and the simulator
@@ -54,22 +63,29 @@ One design decision each, with every option's figures.
 - [hot-counter-detection](decisions/hot-counter-detection.md): Detector cost on a hot counter
 - [hot-split](decisions/hot-split.md): Splitting a shard with permanent lock queues
 - [idempotency-digests](decisions/idempotency-digests.md): What confirms a payment
+- [idle-shards](decisions/idle-shards.md): 4,000 idle shards stormed because of placement, not heartbeats
 - [incarnation-fencing](decisions/incarnation-fencing.md): Fencing replaced processes, and stopping after two lost disks
+- [initial-locks](decisions/initial-locks.md): `runIdempotent` saves its extra round trip only if the caller names its first keys
 - [interference](decisions/interference.md): Payments beside expensive requests
 - [java-client](decisions/java-client.md): Java client
 - [joint-membership](decisions/joint-membership.md): Replacing a voter without depending on its zone
+- [key-filter](decisions/key-filter.md): The key filter grows in sections, and misses leave the loop in batches
 - [large-transactions](decisions/large-transactions.md): Transactions of 100,000 keys
 - [load-control](decisions/load-control.md): Load control
 - [lock-shortcuts](decisions/lock-shortcuts.md): Shortcuts between locks, and knots
+- [loops-and-shards](decisions/loops-and-shards.md): Three loops and six shards on 12 cores
 - [main-job-and-target](decisions/main-job-and-target.md): The main job and its target
 - [manual](decisions/manual.md): The docs as a manual
 - [memory-budget](decisions/memory-budget.md): Memory budget and bulk work
 - [message-additions](decisions/message-additions.md): Messages and records that tolerate additions
 - [module-boundaries](decisions/module-boundaries.md): Module boundaries
 - [move-simulation](decisions/move-simulation.md): Seeds with long absences
+- [name-resolution](decisions/name-resolution.md): A failed address is looked up again, past the JVM's cache
 - [native-libraries](decisions/native-libraries.md): Native libraries and a noexec temporary directory
 - [no-sole-voter](decisions/no-sole-voter.md): A server that resumes alone must never have peers
+- [packet-budget](decisions/packet-budget.md): A packet budget replaces the packet gap
 - [packets](decisions/packets.md): Fewer packets
+- [placement-leader-work](decisions/placement-leader-work.md): A slow placement leader planned in every turn
 - [placement-planner](decisions/placement-planner.md): One placement planner
 - [placement](decisions/placement.md): Placement
 - [production-workload](decisions/production-workload.md): The change feed keeps the audit exact when records expire
@@ -92,19 +108,25 @@ One design decision each, with every option's figures.
 - [scan-restarts](decisions/scan-restarts.md): Scans that survive restarts
 - [second-participant](decisions/second-participant.md): A checkout's second participant
 - [security](decisions/security.md): Authentication
+- [server-readiness](decisions/server-readiness.md): A server is ready when it has its leaderships back
 - [settlements](decisions/settlements.md): Settlements of hot merchants in a spike
 - [shard-packages](decisions/shard-packages.md): The packages of a shard
 - [shard-sizes](decisions/shard-sizes.md): Key counts and sizes per shard
 - [shard-time](decisions/shard-time.md): Expiry and timestamps without wall clocks
 - [shared-log](decisions/shared-log.md): The shared log
 - [simulator-module](decisions/simulator-module.md): The simulator as a module
+- [single-sync](decisions/single-sync.md): A replicated commit syncs once
 - [slow-machines](decisions/slow-machines.md): Slow machines in a congested cluster
+- [snapshot-rate](decisions/snapshot-rate.md): Snapshots pause only while something waits; a rebuild within the SLO is not shown
+- [sorted-runs](decisions/sorted-runs.md): Sorted runs halve the store's CPU time, and still miss 9 µs a payment
 - [starvation](decisions/starvation.md): Starvation and long queue-order cycles
 - [striped-counters](decisions/striped-counters.md): Striped counters
 - [structure-review](decisions/structure-review.md): The review of the structure
+- [tls-cost](decisions/tls-cost.md): BoringSSL takes a third of the JDK's time for a record, and a sixth for a handshake
 - [tool-namespaces](decisions/tool-namespaces.md): Keys of the tools
 - [transaction-vertices](decisions/transaction-vertices.md): A vertex for a wide transaction
 - [upgrade-storm-admission](decisions/upgrade-storm-admission.md): Permits for the readers of an upgrade storm
+- [value-table](decisions/value-table.md): A value table keeps 10 million accounts in a GiB, and applies a quarter faster than the version cache
 - [version-cache](decisions/version-cache.md): The version cache
 - [wall-clock](decisions/wall-clock.md): A wall clock that is years ahead
 - [wide-admission](decisions/wide-admission.md): Permits for wide transactions
@@ -232,11 +254,13 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [ping-before-connection-timeout](bugs/ping-before-connection-timeout.md): A lock wait closed the connection to a healthy server
 - [pipeline-key-order](bugs/pipeline-key-order.md): Pipelined transactions overtook earlier reads
 - [plain-lock-wait-limit](bugs/plain-lock-wait-limit.md): A plain command waited 1.6 s for a lock
+- [prefix-scan-seeks](bugs/prefix-scan-seeks.md): A prefix scan sought every run of every partition twice per slot
 - [promotion-barrier](bugs/promotion-barrier.md): A learner that could not have been promoted stopped its group
 - [queued-deadlines](bugs/queued-deadlines.md): Deadlines that did not cover a queue
 - [reads-after-a-throttled-start](bugs/reads-after-a-throttled-start.md): A false `TXN_TIMEOUT` for parallel reads
 - [ready-without-state](bugs/ready-without-state.md): `/ready` was 200 while a voter had no state
 - [rebuild-delay-restarts](bugs/rebuild-delay-restarts.md): Each new placement leader restarted the rebuild delay
+- [record-lock-skipped-admission](bugs/record-lock-skipped-admission.md): A lock on the idempotency record exempted group transfers from admission
 - [refused-auth-changes-user](bugs/refused-auth-changes-user.md): A refused `AUTH` changed the user
 - [removed-server-loss](bugs/removed-server-loss.md): `accept-loss` waited for a server that was being removed, or had been
 - [removed-voter-fences-successor](bugs/removed-voter-fences-successor.md): A removed voter's stale record makes a healthy server exit once
@@ -245,6 +269,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [repeated-pauses](bugs/repeated-pauses.md): Repeated pauses gave commands a wrong age
 - [replica-of-unknown-group](bugs/replica-of-unknown-group.md): An empty replica of a lost child kept its server unready
 - [resent-lock-confirmation](bugs/resent-lock-confirmation.md): A resent confirmation reported lost locks
+- [resident-memory](bugs/resident-memory.md): Resident memory grows because glibc keeps the peak of each thread's arena
 - [restore-of-large-hash-tag](bugs/restore-of-large-hash-tag.md): A restore ran out of heap on one hash tag's changes
 - [restore-outruns-monitor](bugs/restore-outruns-monitor.md): A restore outran its own reader of the change feed
 - [restore-time-after-tied-clocks](bugs/restore-time-after-tied-clocks.md): One poll without a majority made `restore --time` refuse an hour
@@ -303,6 +328,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [tombstone-epochs](bugs/tombstone-epochs.md): Tombstones from before an accepted loss
 - [truncated-reads](bugs/truncated-reads.md): DEL and EXISTS of large values
 - [two-memberships-after-loss](bugs/two-memberships-after-loss.md): One accepted loss resumed two memberships
+- [two-scripts-failed-by-chance](bugs/two-scripts-failed-by-chance.md): Two scripts failed by chance: one found a bug, and one raced the balancer
 - [unauthenticated-buffers](bugs/unauthenticated-buffers.md): Clients without credentials filled the memory budget
 - [uncached-conditions](bugs/uncached-conditions.md): Conditions on many uncached bytes
 - [uncached-key-lock-timeout](bugs/uncached-key-lock-timeout.md): LOCK_TIMEOUT while free keys were loaded
@@ -329,6 +355,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 Runs, checks and reviews.
 
 - [baseline](measurements/baseline.md): Baseline
+- [ci-on-a-slow-host](measurements/ci-on-a-slow-host.md): Seven checks failed when the host withheld a quarter of the CPU time
 - [deadlock-comparison](measurements/deadlock-comparison.md): Edge chasing against other ways to handle deadlocks
 - [final-checks](measurements/final-checks.md): The checks of version 1.0.0
 - [fleet-runs-steal.csv](measurements/fleet-runs-steal.csv)
@@ -339,18 +366,25 @@ Runs, checks and reviews.
 - [generator-capacity](measurements/generator-capacity.md): The load generator offers 500,000 payments a second from 11 cores
 - [independent-check-of-payments](measurements/independent-check-of-payments.md): An independent check found two double payments, both between copies with different kinds of record lifetime
 - [independent-check-of-recovery](measurements/independent-check-of-recovery.md): An independent check found that `accept-loss` could delete an intact copy during a slow flush
+- [independent-check-of-sorted-runs](measurements/independent-check-of-sorted-runs.md): A short independent check with power losses found no lost or wrong value in sorted runs
+- [independent-check-of-the-flat-path](measurements/independent-check-of-the-flat-path.md): An independent check of the flat path found one stall, and no lost commit or wrong answer
 - [independent-check-of-upgrades](measurements/independent-check-of-upgrades.md): An independent check of upgrades, small clusters and restarts found no lost commit or wrong answer
+- [large-mix.py](measurements/large-mix.py)
 - [manual-figures](measurements/manual-figures.md): Figures that the manual had at `3c7f0d9`
 - [memory-audit](measurements/memory-audit.md): Audit of collections and queues
 - [nine-machine-fault-runs](measurements/nine-machine-fault-runs.md): Two fault schedules on nine machines gave four violations, all of `LOCK_TIMEOUT`
 - [one-machine-runs](measurements/one-machine-runs.md): Earlier runs on one machine
+- [one-shot-and-resp-cost](measurements/one-shot-and-resp-cost.md): One-shot payments pay for a second stored key, and RESP payments for their messages
 - [payment-cost](measurements/payment-cost.md): The CPU cost of a payment
 - [planted-bugs](measurements/planted-bugs.md): Can the checks fail?
 - [promise-check](measurements/promise-check.md): Independent check of the promises
 - [seeds-1.2.0](measurements/seeds-1.2.0.md): 22,798 of 22,800 new seeds passed after the fixes of lost commits and wrong answers
 - [sustained-baseline](measurements/sustained-baseline.md): Release 1.1.0 sustains 82,000 payments a second, and as deployed misses even 30,000 in most runs
 - [test-changes-1.2.0](measurements/test-changes-1.2.0.md): A review of the test changes of 1.2.0 restored dropped checks, and names those that stay weaker
+- [test-changes-flat-path](measurements/test-changes-flat-path.md): A review of the flat path's test changes found four weaker checks, and no hidden regression
 - [test-changes](measurements/test-changes.md): Changed and deleted tests
+- [thousand-simulated-servers](measurements/thousand-simulated-servers.md): 1,000 simulated servers send as many messages each as 100, except after a zone's loss
+- [three-server-profile](measurements/three-server-profile.md): Six leading loops limit three servers to 166,000 payments a second, with a quarter of the cores idle
 - [throughput](measurements/throughput.md): Throughput on one machine
 - [upgrade-check](measurements/upgrade-check.md): Upgrades after a crash, the archive, and the shortened manual
 - [wait-depth](measurements/wait-depth.md): The capacity of group transfers
@@ -360,26 +394,49 @@ Runs, checks and reviews.
 
 Patches that were not merged. Each applies to its base commit with `git apply`.
 
+- [ApplyBenchmark.java](experiments/ApplyBenchmark.java)
+- [CoordinatorCost.java](experiments/CoordinatorCost.java)
+- [LeaderBench.java](experiments/LeaderBench.java)
+- [SeedSweep.java](experiments/SeedSweep.java)
+- [SlowPlacementLeader.java](experiments/SlowPlacementLeader.java)
+- [TlsCost.java](experiments/TlsCost.java)
 - [backup-conditions](experiments/backup-conditions.patch). Base commit: 7925a5c9
 - [call-backlog](experiments/call-backlog.patch). Base commit: 283af52e
+- [client-prepares](experiments/client-prepares.patch). Base commit: bc568736
 - [commit-attempts-quiet-adds](experiments/commit-attempts-quiet-adds.patch). Base commit: 000ecc4a
+- [commit-designs-switch](experiments/commit-designs-switch.patch). Base commit: bc568736
 - [congestion-slow-baseline](experiments/congestion-slow-baseline.patch). Base commit: dabacd40
+- [count-elections.sh](experiments/count-elections.sh)
+- [cycle-lifetime-off](experiments/cycle-lifetime-off.patch). Base commit: e4e2f338
 - [deferred-follower-coalescing](experiments/deferred-follower-coalescing.patch). Base commit: 94592b37
 - [failure-reasons](experiments/failure-reasons.patch). Base commit: b521a98b
+- [fewer-periodic-packets](experiments/fewer-periodic-packets.patch). Base commit: 2ef02320
+- [fleet-loops](experiments/fleet-loops.patch). Base commit: bc568736
+- [follower-votes](experiments/follower-votes.patch). Base commit: bc568736
 - [followers-load-replaced-values](experiments/followers-load-replaced-values.patch). Base commit: e98100e0
 - [grant-order-new-rules](experiments/grant-order-new-rules.patch). Base commit: be308597
 - [grant-order-old-rules](experiments/grant-order-old-rules.patch). Base commit: 18740a87
 - [interference-staggering](experiments/interference-staggering.patch). Base commit: 2a33b21b
+- [lock-prefetch](experiments/lock-prefetch.patch). Base commit: 16ce2aa2
+- [loop-profile](experiments/loop-profile.patch). Base commit: 5fc6baf5
+- [overwritten_keys.py](experiments/overwritten_keys.py)
 - [payment-cost-arena](experiments/payment-cost-arena.patch). Base commit: 18fbaed7
 - [payment-cost-memtables](experiments/payment-cost-memtables.patch). Base commit: 18fbaed7
 - [phase-trace](experiments/phase-trace.patch). Base commit: d019e2ef
+- [power-loss-test](experiments/power-loss-test.patch). Base commit: 43592df5
+- [renewed-table-views](experiments/renewed-table-views.patch). Base commit: 148732a4
 - [resp-overload-forwarding](experiments/resp-overload-forwarding.patch). Base commit: 505c9692
 - [resp-overload-routing](experiments/resp-overload-routing.patch). Base commit: 505c9692
 - [resp-throughput-io-threads](experiments/resp-throughput-io-threads.patch). Base commit: 38d735d5
 - [rocksdb-tuning-ingestion](experiments/rocksdb-tuning-ingestion.patch). Base commit: 5d76d6d8
+- [routine_operations.py](experiments/routine_operations.py)
 - [second-participant-emulation](experiments/second-participant-emulation.patch). Base commit: f7481a4b
+- [send-thread](experiments/send-thread.patch). Base commit: 9793e33e
 - [settlements-trace](experiments/settlements-trace.patch). Base commit: 2b7dd066
 - [slow-machines-allowance](experiments/slow-machines-allowance.patch). Base commit: 25461fbc
+- [store-threads.py](experiments/store-threads.py)
 - [stripe-release](experiments/stripe-release.patch). Base commit: 0e43273a
 - [suspended-retries](experiments/suspended-retries.patch). Base commit: 6122c56c
+- [thread-shares.sh](experiments/thread-shares.sh)
+- [turn-pacing](experiments/turn-pacing.patch). Base commit: 34bb33cc
 - [withdrawal-trigger](experiments/withdrawal-trigger.patch). Base commit: 01e0593c

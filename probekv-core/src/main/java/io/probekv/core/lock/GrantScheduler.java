@@ -107,7 +107,9 @@ final class GrantScheduler {
       LockOwner donor = waitingOwners.get(donorId);
       Waiter donorWaiter =
           donor == null || donor == waiter.owner ? null : waiter.lock.findWaiter(donor);
-      if (donorWaiter != null && donorWaiter.effectiveAge - 1 < effectiveAge && mustPrecede(waiter, donorWaiter)) {
+      if (donorWaiter != null
+          && donorWaiter.effectiveAge - 1 < effectiveAge
+          && mustPrecede(waiter, donorWaiter)) {
         effectiveAge = donorWaiter.effectiveAge - 1;
       }
     }
