@@ -132,14 +132,15 @@ The model that wrote the change also wrote all of them. No existing test was cha
 Those runs precede the rebase onto the single failure detector. The range then moved from 4*10^11 to 4.5*10^11, because it had taken over another range's seeds.
 A second model read the change, ran nothing, and found no lost commit.
 
-After the rebase, both new test classes pass again, and the modules `protocol` and `core` pass the linters. On processes, with all servers on four shared CPUs at idle priority, one run each:
+After the rebase, both new test classes pass again, as do `SchemaTest` and `LayeringTest`, and the modules `protocol` and `core` pass the linters. On processes, with all servers on four shared CPUs at idle priority, one run each:
 
 | Run | Result |
 |---|---|
 | `checks/bugs/recovery/reboot-during-zone-outage.py`: nine servers, a zone down, six reboots in turn | Every shard resumes each time: 4.2, 3.9, 7.4, 5.6, 7.9 and 5.9 s after the process starts, and 1.9 to 4.3 s after it listens. **The target of 5 s is met only from the second point.** No restart without a reboot was timed for comparison. |
+| `checks/bugs/recovery/container-restart.py`, and the two reproductions again | All hold. |
 | `probekv check --servers 6 --seconds 25 --faults REBOOT_DURING_OUTAGE` | **It gave no verdict.** The rebooted server became ready, but the final restore refused its `--time`. `FeedCheck` passes the cluster's time, the option's was 198 ms later, and the backup covered 8 ms. The patch touches neither; the base commit was not tried. |
 
-**Not run:** the whole simulated suite, 20,000 seeds, `bin/simulate restarts`, the process tests, the existing scripts of `checks/bugs`, `SchemaTest`, `LayeringTest`, a rolling upgrade, and any timing of payments.
+**Not run:** the whole simulated suite, 20,000 seeds, `bin/simulate restarts`, the process tests, the existing scripts of `checks/bugs`, the linters of the other modules, a rolling upgrade, and any timing of payments.
 Scripts that stop three servers one after another, or that expect a wait after a reboot, may now behave differently.
 
 An independent test should try first: old disks during a renewal, a duplicate of the holder, two recovering processes with one id, and a removal of the holder while the author is down.
