@@ -182,7 +182,7 @@ final class FeedCheck implements AutoCloseable {
               .setErr(new PrintWriter(output))
               .execute(
                   "--connect=" + target.getConnectString(),
-                  "--time=" + FeedCursor.toInstant(timestamp),
+                  "--time=" + timestamp,
                   backupDirectory.toString());
       if (exitCode != 0) {
         throw new IllegalStateException("the restore failed: " + output);
