@@ -48,6 +48,7 @@ One design decision each, with every option's figures.
 - [early-lock-release](decisions/early-lock-release.md): Early lock release with commit dependencies
 - [encoded-writes](decisions/encoded-writes.md): Writes stay encoded, and a follower's entry decodes in 0.17 µs a payment
 - [event-loop](decisions/event-loop.md): Event loops and transport
+- [exclusion-records](decisions/exclusion-records.md): A voter whose quorums must include one other voter can recover from that voter alone
 - [expiry-partitions](decisions/expiry-partitions.md): Expired values are dropped by partition, with one range deletion each
 - [failure-at-peak](decisions/failure-at-peak.md): Failure at peak
 - [failure-detector](decisions/failure-detector.md): A learned failure detector cuts the slowest payment of a pause from 2 s to 0.7 s
@@ -396,6 +397,7 @@ Patches that were not merged. Each applies to its base commit with `git apply`.
 
 - [ApplyBenchmark.java](experiments/ApplyBenchmark.java)
 - [CoordinatorCost.java](experiments/CoordinatorCost.java)
+- [ExclusionModel.java](experiments/ExclusionModel.java)
 - [LeaderBench.java](experiments/LeaderBench.java)
 - [SeedSweep.java](experiments/SeedSweep.java)
 - [SlowPlacementLeader.java](experiments/SlowPlacementLeader.java)
@@ -409,6 +411,7 @@ Patches that were not merged. Each applies to its base commit with `git apply`.
 - [count-elections.sh](experiments/count-elections.sh)
 - [cycle-lifetime-off](experiments/cycle-lifetime-off.patch). Base commit: e4e2f338
 - [deferred-follower-coalescing](experiments/deferred-follower-coalescing.patch). Base commit: 94592b37
+- [exclusion-records](experiments/exclusion-records.patch). Base commit: 06a88e06b87fc33791c33d4b894a0af57c3a4715
 - [failure-reasons](experiments/failure-reasons.patch). Base commit: b521a98b
 - [fewer-periodic-packets](experiments/fewer-periodic-packets.patch). Base commit: 2ef02320
 - [fleet-loops](experiments/fleet-loops.patch). Base commit: bc568736
