@@ -4,7 +4,10 @@ import collections
 import os
 import threading
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 
+from checks.harness.java import JavaProgram
 from checks.harness.process_cluster import ProcessCluster, Server, has_keys, try_command, wait_for_reply
 from checks.harness.script import IS_CONTROL, Result, log_event, require_setup, wait_until
 
@@ -66,6 +69,26 @@ def write_padding(server: Server, key: str) -> None:
         wait_for_reply(server, 10, "SET", f"padding:{index}:{{{key}}}", os.urandom(1_000_000))
 
 
+@contextmanager
+def drain_temporarily(cluster: ProcessCluster, server: Server, connect: str | None = None) -> Iterator[None]:
+    """Starts a drain of the active server, and cancels it at the end of the with block.
+
+    Placement selects another receiver about 3 s after a move's receiver is killed. `drain --cancel` can take longer to
+    start on a loaded machine, so a JVM that is already running sends its request.
+    """
+    with JavaProgram("CancelDrain.java", server.address, server.number, heap_mb=128) as cancel_program:
+        cancel_program.read_until("READY")
+        drain_process = cluster.start_command(
+            "drain", "--server", server.number, "--timeout-seconds", 0, connect=connect
+        )
+        yield
+        cancel_program.send_line()
+        cancel_program.read_until("CANCELLED")
+        drain_process.wait(30)
+    # The drain command may have repeated its request after the first cancellation.
+    cluster.run_checked("drain", "--cancel", "--server", server.number, connect=connect)
+
+
 def interrupt_move(cluster: ProcessCluster, group_id: int, sender: Server, receiver: Server) -> None:
     """Kills receiver during its first snapshot of group_id, and restarts it once it is no longer a learner."""
     cluster.run_checked("drain", "--cancel", "--server", receiver.number)
@@ -74,13 +97,12 @@ def interrupt_move(cluster: ProcessCluster, group_id: int, sender: Server, recei
     else:
         recovery_text = f"has recovered group {group_id} "
         move_count, recovery_count = count_moves(cluster, group_id), count_log_lines(receiver, recovery_text)
-        drain_process = cluster.start_command("drain", "--server", sender.number, "--timeout-seconds", 0)
-        require_setup(wait_until(lambda: count_moves(cluster, group_id) > move_count, 30, 0.005), "no move has started")
-        time.sleep(0.22)
-        receiver.stop()
+        with drain_temporarily(cluster, sender):
+            has_started = wait_until(lambda: count_moves(cluster, group_id) > move_count, 30, 0.005)
+            require_setup(has_started, "no move has started")
+            time.sleep(0.22)
+            receiver.stop()
         require_setup(count_log_lines(receiver, recovery_text) == recovery_count, "the snapshot ended too early")
-        drain_process.wait(30)
-        cluster.run_checked("drain", "--cancel", "--server", sender.number)
     time.sleep(8)
     receiver.start().wait_until_ready()
     cluster.wait_until_healthy()
