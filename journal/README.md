@@ -170,6 +170,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [deferred-scan-unavailable](bugs/deferred-scan-unavailable.md): Scans of old snapshots reported a healthy shard as unreachable
 - [delayed-timeout-now](bugs/delayed-timeout-now.md): A transfer's paused target deposed the leader after the timeout
 - [downtime-expires-feed](bugs/downtime-expires-feed.md): Downtime and wrong clocks deleted unread commits and ended backups
+- [drain-cancellation-race](bugs/drain-cancellation-race.md): Two recovery scripts raced a JVM's start against placement's liveness timeout
 - [drain-stalls-on-obsolete-move](bugs/drain-stalls-on-obsolete-move.md): A drain stalled behind a move that could not finish
 - [duplicate-without-replicas](bugs/duplicate-without-replicas.md): Two processes of a server without replicas both kept running
 - [erased-tombstone](bugs/erased-tombstone.md): A move back to a former member erased its tombstone
