@@ -44,6 +44,8 @@ by chance. With an interval of 100 s it failed, with 35 segments instead of 5. T
 | `BinaryPortTest.incompleteFrames...` | It expected no byte before the disconnection, but an upload of over 100 ms gets progress notices, as at `34bb33cc`. It accepts only those. |
 | `.ci/stages/java-lint`, `process_cluster.py`, `TimelineReport`, `TrafficSample` | Output only |
 | About 20 other tests and fixtures | Signatures only |
+| `FeedCheck` | It restores at the feed's timestamp instead of a wall-clock time, and compares the same values. It no longer uses an ISO-8601 `--time`. |
+| `erased-tombstone-of-split-child.py`, `erased-tombstone-split-brain.py` | A running JVM cancels the drain, so the cancellation arrives sooner. The kills, waits, preconditions and audit are the same. |
 
 ## Changed with the policy that they test
 
