@@ -18,3 +18,10 @@ It failed again, with 5.1 s, beside simulations that used every idle CPU. Two co
 
 In a profile of the first rounds, the compilers took a third of a server's CPU time, and `GrantScheduler.inheritAge` 46% of its loop. About two fifths of that were an unmodifiable view's iterator and a stream,
 which are now gone. The gain was not timed.
+
+## A later run failed only because the balancer moved a leader
+
+At `c07265a0`, with up to 36% steal time and no other work, CI took 1,054 s. 294 checks held, among them all seven above.
+
+`operator/status_names_waiting_upgrader` failed. A slow server lost two leaderships by election, and 6 s later the balancer moved shard 10, which has the script's key. That aborted the waiting payment, so
+`status` rightly named no blocker. The script now runs without balancing, and is otherwise unchanged. Ten other scripts on a `ProcessCluster` do not turn balancing off, and were not checked for this race.

@@ -13,7 +13,7 @@ from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_case():
-    with ProcessCluster("abc", 12) as cluster:
+    with ProcessCluster("abc", 12, "--no-balancing") as cluster:
         write_keys(cluster[1], "1")
         labels = ("stalled", "payment") if IS_CONTROL else ("payment", "stalled")
         connections, tokens = {label: cluster[1].connect() for label in labels}, {}
