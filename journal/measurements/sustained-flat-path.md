@@ -65,3 +65,21 @@ of 45 s and five client threads. Every audit passed.
 - `payments-production` passed the start of expiry, where most baseline runs missed, and then stalled in its third minute. The cause is unknown.
   The vCPUs waited 15.7 s in that pair of runs, against 1.8 s in a `payments` run alone, so the host is one candidate.
 - No rate between 120,000 and 140,000/s was tried.
+
+## Later runs
+
+`d019e2ef` and `526cc3a4` alternated on a second VM, under the generator of `526cc3a4`, with six shards and five client threads. The rows are in the
+order of the runs. Every audit passed, and the generator was never a limit. The starred wait covers the last two rows together.
+
+| Workload, offered/s | Servers | Result | p99 of each minute, ms | p99.9, ms | Failed | CPU, µs | Feed lag, ms | Deadlocks | Wait, s | Seed |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `payments-production`, 60,000 | `d019e2ef` | **Missed** after 5 s | **98.2** | 216 | 0 | 162 | 268 | 7 | **64.6** | 1066054858 |
+| | `526cc3a4` | **Missed** after 244 s | 35.3, 19.9, 21.0, 15.2, **280.6** | 76, 33, 38, 31, **313** | 0 | 153 | 535 | 91 | **205.3** | 163247938 |
+| | `d019e2ef` | **Missed** after 41 s | **86.1** | **372** | 2,653 checkouts | 163 | 503 | 20 | 1.4 | 1900301720 |
+| | `526cc3a4` | **Missed** after 134 s | 13.7, 12.8, **237.1** | 23, 41, **384** | 0 | 150 | 545 | 33 | 3.2 | 2124154471 |
+| | `d019e2ef` | **Missed** after 43 s | **202.9** | **338** | 0 | 162 | 719 | 21 | 0.4 | 63546258 |
+| | `526cc3a4` | **Missed** after 239 s | 12.1, 12.1, 40.2, **69.1** | 20, 22, 209, 232 | 0 | 150 | 507 | 78 | 2.5* | 591004768 |
+| `payments` with 2,000 wallets, 140,000 | `526cc3a4` | **Missed** after 204 s | 26.5, 18.2, 17.7, **202.0** | 67, 31, 45, **318** | 0 | 67 | | 7 | 2.5* | 1499595539 |
+
+**The new build has no measured sustained rate for `payments-production`:** 0 of 1 at 70,000/s and 0 of 3 at 60,000/s. No lower rate was tried. Every run passed
+its first two minutes, and then had a stall of 0.2 to 0.4 s. Two of those runs had a quiet host, so the host does not explain the stalls. Their cause is unknown.
