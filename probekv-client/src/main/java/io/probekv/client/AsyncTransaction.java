@@ -11,6 +11,7 @@ import io.probekv.protocol.SlotCursor;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteBuffer;
 import io.probekv.protocol.client.CommitWindow;
+import io.probekv.protocol.client.IdempotentRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
@@ -272,7 +273,8 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
   }
 
   /** Makes the commit one {@link TxnRequest.Execute} of {@code operations}. */
-  synchronized void prepareExecution(Key key, List<Operation> operations) {
+  synchronized void prepareExecution(
+      Key key, List<Operation> operations, byte @Nullable [] result) {
     try {
       requireWritable(key);
       RequestException.requireWithinLimit(Limits.checkKeys(List.of(key)));
@@ -298,8 +300,19 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
               options.getStoredRecordTtlMs(),
               operations,
               window,
-              options.getRequestDigest());
+              options.getRequestDigest(),
+              /* isDigestDecisive= */ options.getRequestDigest().length > 0,
+              result);
         };
+  }
+
+  /** Returns the result of a committed call: its function's {@code value}, or an earlier copy's. */
+  @SuppressWarnings("unchecked") // The function of an execution returns its result.
+  synchronized <T> @Nullable T resolveResult(@Nullable T value) {
+    return execution != null && value instanceof byte[] result
+        ? (T)
+            IdempotentRequest.selectResult(Objects.requireNonNull(attempt.getCommitReply()), result)
+        : value;
   }
 
   /**

@@ -227,6 +227,7 @@ final class Call<T extends @Nullable Object> implements CallQueue.Entry, ClientL
     if (failure == null) {
       retries.recordCommit();
       transaction.recordCommit();
+      value = value == null ? null : transaction.resolveResult(value);
       endCall(recordKey == null ? null : recordKey.findWrittenDecline());
       return;
     }

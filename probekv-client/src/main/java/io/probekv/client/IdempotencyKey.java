@@ -6,6 +6,7 @@ import io.probekv.protocol.IdempotencyRecord.ResultType;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Utf8;
 import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.client.IdempotentRequest;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IdempotencyKey {
   private final Key key;
+  private final IdempotentRequest request;
   private final TransactionOptions options;
 
   /** The call's decline, once an attempt has validated it. */
@@ -28,6 +30,7 @@ final class IdempotencyKey {
 
   IdempotencyKey(Key key, TransactionOptions options) {
     this.key = key;
+    request = IdempotentRequest.ofTransaction(key, options.getRequestDigest());
     this.options = options;
   }
 
@@ -78,9 +81,7 @@ final class IdempotencyKey {
       return decodeResult(stored);
     }
     writeRecord(
-        transaction,
-        IdempotencyRecord.ofDecline(
-            options.getRequestDigest(), Objects.requireNonNull(decline).getDetail()));
+        transaction, request.createDeclineRecord(Objects.requireNonNull(decline).getDetail()));
     return null;
   }
 
@@ -95,9 +96,7 @@ final class IdempotencyKey {
 
   private @Nullable IdempotencyRecord decodeRecord(byte @Nullable [] value, ValueKind kind) {
     hasFoundRecord = value != null;
-    return value == null
-        ? null
-        : IdempotencyRecord.decodeRecord(key, value, kind, options.getRequestDigest());
+    return value == null ? null : request.decodeRecord(value, kind);
   }
 
   private <T extends @Nullable Object> T storeResult(AsyncTransaction transaction, T result) {

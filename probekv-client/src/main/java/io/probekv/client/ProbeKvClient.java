@@ -247,6 +247,25 @@ public final class ProbeKvClient implements AutoCloseable {
   }
 
   /**
+   * Like {@link #execute(String, TransactionOptions, Operations)}, and stores {@code result}, of up
+   * to 64 KiB, with the commit.
+   *
+   * @return the result of the first call that committed under {@code key}, or null if it had none
+   */
+  public byte @Nullable [] execute(
+      String key, TransactionOptions options, Operations operations, byte[] result) {
+    return Call.runBlocking(
+        selectLoop(), options.withIdempotent(true), createExecution(key, operations, result));
+  }
+
+  /** The asynchronous form of {@code execute} with a result. */
+  public CompletableFuture<byte @Nullable []> executeAsync(
+      String key, TransactionOptions options, Operations operations, byte[] result) {
+    return runTransactionAsync(
+        options.withIdempotent(true), createExecution(key, operations, result));
+  }
+
+  /**
    * Returns the outcome that is stored under the idempotency key {@code key}, and executes nothing.
    * It is null if there is no record, although a call that is running, or that ended with {@code
    * OUTCOME_UNKNOWN}, may yet commit.
@@ -408,8 +427,20 @@ public final class ProbeKvClient implements AutoCloseable {
     Key recordKey = Key.of(key);
     List<Operation> copiedOperations = operations.toList();
     return transaction -> {
-      transaction.prepareExecution(recordKey, copiedOperations);
+      transaction.prepareExecution(recordKey, copiedOperations, null);
       return CompletableFuture.completedFuture(null);
+    };
+  }
+
+  private static Function<AsyncTransaction, CompletableFuture<byte @Nullable []>> createExecution(
+      String key, Operations operations, byte[] result) {
+    Arguments.requireRange("result length", result.length, 0, IdempotencyRecord.MAX_RESULT_BYTES);
+    Key recordKey = Key.of(key);
+    List<Operation> copiedOperations = operations.toList();
+    byte[] copiedResult = result.clone();
+    return transaction -> {
+      transaction.prepareExecution(recordKey, copiedOperations, copiedResult);
+      return CompletableFuture.completedFuture(copiedResult);
     };
   }
 }

@@ -2,6 +2,7 @@ package io.probekv.client;
 
 import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.FailedOperations;
 import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.client.Reply;
 import java.time.Duration;
@@ -74,6 +75,16 @@ public final class ProbeKvException extends RuntimeException {
   /** Returns the message without its leading code. */
   public String getDetail() {
     return detail;
+  }
+
+  /**
+   * Returns the index, from 0, of the {@link Operations operation} that a {@code CONDITION_FAILED}
+   * of {@code execute} names, or -1 if it names none.
+   */
+  public int getOperationIndex() {
+    return code == ErrorCode.CONDITION_FAILED
+        ? FailedOperations.parseIndex(detail)
+        : FailedOperations.NO_INDEX;
   }
 
   /** Returns the wait cycle if the code is {@code DEADLOCK}, otherwise null. */

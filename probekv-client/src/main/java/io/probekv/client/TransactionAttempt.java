@@ -54,6 +54,7 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
   private volatile @Nullable WriteBuffer sentBuffer;
   private @Nullable RequestFactory commitFactory;
   private @Nullable TxnRequest sentCommit;
+  private @Nullable Reply commitReply;
   private Reply.@Nullable Failure stopCause;
 
   /**
@@ -135,6 +136,11 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
 
   @Nullable CommitWindow createCommitWindow() {
     return retries.createCommitWindow(loop.getNowMicros());
+  }
+
+  /** Returns null unless the commit has succeeded. */
+  @Nullable Reply getCommitReply() {
+    return commitReply;
   }
 
   @Nullable ProbeKvException getFailure() {
@@ -550,6 +556,7 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
       }
     } else {
       validated = true;
+      commitReply = reply;
       endAttempt(decline);
     }
   }

@@ -28,6 +28,7 @@ public final class TransactionOptions {
   private static final class Values implements Cloneable {
     boolean readOnly;
     String label = "";
+    String traceId = "";
     Duration lockTimeout = Duration.ZERO;
     long age;
     Duration timeout = Duration.ZERO;
@@ -61,6 +62,12 @@ public final class TransactionOptions {
   public TransactionOptions withLabel(String value) {
     Arguments.requireRange("label length", value.length(), 0, Limits.MAX_LABEL_LENGTH);
     return copyWith(v -> v.label = value);
+  }
+
+  /** Sets the id under which the servers' slow log shows the call, such as that of its trace. */
+  public TransactionOptions withTraceId(String value) {
+    Arguments.requireRange("traceId length", value.length(), 0, Limits.MAX_LABEL_LENGTH);
+    return copyWith(v -> v.traceId = value);
   }
 
   /**
@@ -149,7 +156,8 @@ public final class TransactionOptions {
 
   /**
    * Identifies the request of {@code runIdempotent} or {@code execute}, in up to 256 bytes. A call
-   * whose key holds a record with another digest fails with {@code IDEMPOTENCY_MISMATCH}.
+   * whose key holds a record with another digest fails with {@code IDEMPOTENCY_MISMATCH}. One with
+   * the same digest gets the stored outcome, even if its operations differ.
    */
   public TransactionOptions withRequestDigest(byte[] value) {
     Arguments.requireRange(
@@ -179,6 +187,10 @@ public final class TransactionOptions {
 
   public String label() {
     return values.label;
+  }
+
+  public String traceId() {
+    return values.traceId;
   }
 
   public Duration timeout() {
@@ -279,7 +291,8 @@ public final class TransactionOptions {
         idempotent(),
         readsUncommitted,
         remainingMs,
-        getExpiryTimestamp());
+        getExpiryTimestamp(),
+        traceId());
   }
 
   private int computeLockTimeoutMs(int retryRemainingMs) {

@@ -20,6 +20,9 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
   /** The longest digest that a caller may give. */
   public static final int MAX_DIGEST_BYTES = 256;
 
+  /** The longest result of a request that sends its operations. */
+  public static final int MAX_RESULT_BYTES = 64 << 10;
+
   /** The TTL of a record that {@code TxnOptions.expiryTimestamp} keeps alive. */
   public static final long UNTIL_EXPIRY_TTL_MS = 1;
 
@@ -64,12 +67,6 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
     return new IdempotencyRecord(digest, ResultType.NONE, new byte[0]);
   }
 
-  /** Returns the record of a decline with {@code message}. */
-  public static IdempotencyRecord ofDecline(byte[] digest, String message) {
-    return new IdempotencyRecord(
-        digest, ResultType.CONDITION_FAILED, message.getBytes(StandardCharsets.UTF_8));
-  }
-
   /** Returns the TTL of the record of a request that asks for {@code ttlMs} and carries no time. */
   public static long computeUndatedTtlMs(long ttlMs) {
     return ttlMs <= 0 ? ttlMs : Math.max(ttlMs, MIN_UNDATED_TTL_MS);
@@ -86,17 +83,11 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
   }
 
   /**
-   * Decodes the {@code value} of {@code key} as the record of the request with {@code digest}.
+   * Decodes the {@code value} of {@code key} as a record that {@code isSameRequest}.
    *
    * @throws RequestException {@code IDEMPOTENCY_MISMATCH} if it is no record, or another request's,
    *     and {@code OUTCOME_UNKNOWN} for a format 1 value that may be this request's record
    */
-  public static IdempotencyRecord decodeRecord(
-      Key key, byte[] value, ValueKind kind, byte[] digest) {
-    return decodeRecord(key, value, kind, stored -> Arrays.equals(stored.digest, digest));
-  }
-
-  /** Likewise, for a request that accepts every record that {@code isSameRequest}. */
   public static IdempotencyRecord decodeRecord(
       Key key, byte[] value, ValueKind kind, Predicate<IdempotencyRecord> isSameRequest) {
     IdempotencyRecord record = decodeAnyRecord(key, value, kind);

@@ -1,6 +1,7 @@
 package io.probekv.protocol;
 
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,13 @@ record MergedAdd(
 
   /** The sum of the deltas up to that of {@code lastAdd}. */
   record PartialSum(long delta, Write.Add lastAdd) {}
+
+  /** One of the caller's adds, and the message of its failure. */
+  record FailedAdd(Write.Add add, String message) {
+    FailedAdd(Write.Add add, Function<Write.Add, String> describe) {
+      this(add, describe.apply(add));
+    }
+  }
 
   static MergedAdd of(Write.Add add) {
     return new MergedAdd(
@@ -59,20 +67,20 @@ record MergedAdd(
    * Returns the failure {@code message} of the sum or the range check in terms of one of the
    * caller's adds, or null if it is the failure of neither.
    */
-  @Nullable String restoreMessage(String message) {
+  @Nullable FailedAdd findFailedAdd(String message) {
     if (message.equals(sum.describeCrossedFloor())) {
-      return floorSource.describeCrossedFloor();
+      return new FailedAdd(floorSource, Write.Add::describeCrossedFloor);
     }
     Write.Add check = createRangeCheck();
     for (Write.Add sent : check == null ? List.of(sum) : List.of(sum, check)) {
       if (message.equals(sent.describeNonInteger())) {
-        return first.describeNonInteger();
+        return new FailedAdd(first, Write.Add::describeNonInteger);
       }
       if (message.equals(sent.describeOverflow())) {
-        return (sent.delta() > 0 ? max : min).lastAdd().describeOverflow();
+        return new FailedAdd((sent.delta() > 0 ? max : min).lastAdd(), Write.Add::describeOverflow);
       }
       if (message.equals(sent.describeCrossedFloor())) {
-        return min.lastAdd().describeOverflow();
+        return new FailedAdd(min.lastAdd(), Write.Add::describeOverflow);
       }
     }
     return null;

@@ -77,7 +77,7 @@ public sealed interface Write extends Operation {
     }
 
     /** Returns the message of a {@code CONDITION_FAILED} that names this operation. */
-    private String describeFailure(String reason) {
+    String describeFailure(String reason) {
       return (floor == NO_FLOOR
               ? "ADD " + key + " " + delta
               : "ADDMIN " + key + " " + delta + " " + floor)

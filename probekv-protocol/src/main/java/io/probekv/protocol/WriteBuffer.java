@@ -53,6 +53,19 @@ public final class WriteBuffer {
         Limits.checkTotals(writes.size() + conditions.size() + unmergedWriteCount, sizeBytes));
   }
 
+  /** Appends a request's list of {@code operations}. A {@code CONDITION_FAILED} names its index. */
+  public void appendAll(List<Operation> operations) {
+    for (int i = 0; i < operations.size(); i++) {
+      try {
+        append(operations.get(i));
+      } catch (RequestException e) {
+        throw e.getCode() == ErrorCode.CONDITION_FAILED
+            ? new RequestException(e.getCode(), FailedOperations.addIndex(i, e.getMessage()))
+            : e;
+      }
+    }
+  }
+
   private void appendWrite(Write write) {
     int index = findIndex(write.key());
     if (index < 0) {
@@ -182,11 +195,25 @@ public final class WriteBuffer {
 
   /** Returns {@code message}, but with the caller's own add if it names a merged one. */
   public String restoreMessage(String message) {
+    MergedAdd.FailedAdd failed = findFailedAdd(message);
+    return failed == null ? message : failed.message();
+  }
+
+  /** Likewise, with the index of that operation in the {@code operations} of {@link #appendAll}. */
+  public String restoreMessage(String message, List<Operation> operations) {
+    MergedAdd.FailedAdd failed = findFailedAdd(message);
+    String restored = failed == null ? message : failed.message();
+    return FailedOperations.addIndex(
+        FailedOperations.findIndex(operations, restored, failed == null ? null : failed.add()),
+        restored);
+  }
+
+  private MergedAdd.@Nullable FailedAdd findFailedAdd(String message) {
     return Stream.concat(mergedAdds.values().stream(), replacedAdds.stream())
-        .map(adds -> adds.restoreMessage(message))
+        .map(adds -> adds.findFailedAdd(message))
         .filter(Objects::nonNull)
         .findFirst()
-        .orElse(message);
+        .orElse(null);
   }
 
   /** Returns the view that a read of {@code keys} has now. Later writes do not change it. */

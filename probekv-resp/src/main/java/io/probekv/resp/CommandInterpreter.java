@@ -10,6 +10,7 @@ import io.probekv.resp.command.ConnectionCommands;
 import io.probekv.resp.command.DataCommand;
 import io.probekv.resp.command.DataCommandParser;
 import io.probekv.resp.command.Job;
+import io.probekv.resp.command.SlotTable;
 import io.probekv.resp.command.TransactionCommandParser;
 import io.probekv.resp.scan.KeyScan;
 import io.probekv.resp.scheduling.JobScheduler;
@@ -110,6 +111,10 @@ public final class CommandInterpreter {
     if (name.equals("TIME")) {
       new ArgumentReader(command).requireEnd();
       return new Job.Immediate(encodeClusterTime(ageClock.getAsLong()));
+    }
+    if (name.equals("SLOTS")) {
+      new ArgumentReader(command).requireEnd();
+      return new Job.Immediate(SlotTable.encodeSlots(scheduler.getService().getRouter()));
     }
     if (name.equals("MULTI")) {
       // The block opens even if its arguments are invalid, so the rest of a pipeline cannot

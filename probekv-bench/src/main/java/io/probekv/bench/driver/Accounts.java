@@ -67,13 +67,6 @@ public record Accounts(int customerCount, int merchantCount, int feeCount, int w
     return formatKey(recordId.payerId(), RECORD_INFIX + Long.toHexString(recordId.number()));
   }
 
-  /**
-   * Returns the idempotency key of a one-shot payment, which also has the hash tag of its payer.
-   */
-  public String formatIdempotencyKey(RecordId recordId) {
-    return formatKey(recordId.payerId(), "}:i:" + Long.toHexString(recordId.number()));
-  }
-
   /** Returns the account id of a result of {@link #getBalanceKey}, or {@link #NO_MATCH}. */
   public int parseBalanceKey(Key key) {
     String text = new String(key.getBytes(), StandardCharsets.ISO_8859_1);

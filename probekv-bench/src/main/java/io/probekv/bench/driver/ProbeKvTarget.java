@@ -39,12 +39,16 @@ public final class ProbeKvTarget implements Target {
 
   @Override
   public CompletableFuture<?> executeWrites(
-      Options options, RecordId recordId, Consumer<TargetWriter> body) {
+      Options options, RecordId recordId, byte[] recordValue, Consumer<TargetWriter> body) {
     Operations operations = new Operations();
     body.accept(
         new KeyWriter(accounts, write -> JavaOperations.appendOperation(operations, write)));
     return client.executeAsync(
-        accounts.formatIdempotencyKey(recordId), convertOptions(IDEMPOTENT, options), operations);
+        accounts.formatRecordKey(recordId),
+        convertOptions(IDEMPOTENT, options)
+            .withRequestDigest(RecordId.encodeDigest(recordId.number())),
+        operations,
+        recordValue);
   }
 
   @Override

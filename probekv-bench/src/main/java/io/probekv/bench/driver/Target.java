@@ -31,10 +31,11 @@ public interface Target extends AutoCloseable {
 
   /**
    * Commits the writes of {@code body} in one request, at most once per {@code recordId}, with the
-   * same retries. A repeated call gets the first outcome. This is an optional operation.
+   * same retries. The stored result, {@code recordValue}, is the record. A repeated call gets the
+   * first outcome. This is an optional operation.
    */
   default CompletableFuture<?> executeWrites(
-      Options options, RecordId recordId, Consumer<TargetWriter> body) {
+      Options options, RecordId recordId, byte[] recordValue, Consumer<TargetWriter> body) {
     throw new UnsupportedOperationException(
         getClass().getSimpleName() + " has no one-request transactions");
   }

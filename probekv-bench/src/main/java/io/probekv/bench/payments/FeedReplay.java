@@ -6,6 +6,7 @@ import io.probekv.bench.driver.RecordId;
 import io.probekv.client.feed.FeedCommit;
 import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.client.IdempotentRequest;
 import java.util.List;
 
 /**
@@ -93,8 +94,8 @@ public final class FeedReplay {
       recordViolation(commit, "stores " + put.key() + " without a TTL");
     }
     IdempotencyRecord record =
-        IdempotencyRecord.decodeRecord(
-            put.key(), put.value(), put.kind(), RecordId.encodeDigest(number));
+        IdempotentRequest.ofTransaction(put.key(), RecordId.encodeDigest(number))
+            .decodeRecord(put.value(), put.kind());
     long amount =
         record.type() == IdempotencyRecord.ResultType.BYTES
             ? RecordId.decodeAmount(record.payload())

@@ -94,7 +94,7 @@ public final class Payment {
         writer.addToBalance(getAccountId(i), delta, i == 0 ? 0 : Write.NO_FLOOR);
       }
     }
-    if (api != PaymentApi.IDEMPOTENT) {
+    if (api == PaymentApi.TRANSACTION) {
       writer.insertRecord(recordId, recordId.encodeValue(actualAmount));
     }
   }
@@ -102,7 +102,10 @@ public final class Payment {
   /** Sends or resends a one-shot payment. */
   CompletableFuture<?> executeOneShot(Target target, Target.Options options) {
     return target.executeWrites(
-        options, recordId, writer -> writeEntries(writer, NO_BALANCES, amount));
+        options,
+        recordId,
+        recordId.encodeValue(amount),
+        writer -> writeEntries(writer, NO_BALANCES, amount));
   }
 
   /**

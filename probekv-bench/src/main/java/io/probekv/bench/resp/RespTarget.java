@@ -49,9 +49,14 @@ public final class RespTarget implements Target {
 
   @Override
   public CompletableFuture<?> executeWrites(
-      Options options, RecordId recordId, Consumer<TargetWriter> body) {
+      Options options, RecordId recordId, byte[] recordValue, Consumer<TargetWriter> body) {
     RespCommand command =
-        new RespCommand("TXN.EXEC").addText(accounts.formatIdempotencyKey(recordId));
+        new RespCommand("TXN.EXEC")
+            .addText(accounts.formatRecordKey(recordId))
+            .addText("DIGEST")
+            .addBytes(RecordId.encodeDigest(recordId.number()))
+            .addText("RESULT")
+            .addBytes(recordValue);
     body.accept(new KeyWriter(accounts, command::addOperation));
     return pool.runWithRetries(
         options, connection -> connection.sendCommand(command, ErrorCode.OUTCOME_UNKNOWN));

@@ -82,7 +82,7 @@ final class InMemoryTarget implements Target, Dataset {
 
   @Override
   public CompletableFuture<?> executeWrites(
-      Options options, RecordId recordId, Consumer<TargetWriter> body) {
+      Options options, RecordId recordId, byte[] recordValue, Consumer<TargetWriter> body) {
     return runTransaction(
         options,
         transaction -> {
@@ -92,6 +92,7 @@ final class InMemoryTarget implements Target, Dataset {
           }
           if (!records.containsKey(recordId) || fault == Fault.APPLY_RESENDS_AGAIN) {
             body.accept(transaction);
+            transaction.insertRecord(recordId, recordValue);
           }
           return CompletableFuture.completedFuture(true);
         });

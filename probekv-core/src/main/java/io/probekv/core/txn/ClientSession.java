@@ -206,10 +206,9 @@ public final class ClientSession extends Session {
     String problem =
         findTransaction(execute.handle()) != null
             ? "handle " + execute.handle() + " is in use"
-            : RequestChecks.checkExecute(execute);
+            : RequestChecks.checkExecute(execute, context.clusterVersion().getAsInt());
     if (problem == null) {
-      byte[] digest = operationDigest.computeDigest(execute.operations());
-      new Execution(this, context.loop(), requestId, execute, digest).start();
+      new Execution(this, context.loop(), requestId, execute, operationDigest).start();
     } else {
       sendReply(requestId, Reply.Failure.of(ErrorCode.ERR, problem));
     }

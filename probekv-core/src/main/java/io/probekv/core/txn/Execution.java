@@ -3,11 +3,12 @@ package io.probekv.core.txn;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.txn.idempotency.IdempotentAttempt;
 import io.probekv.core.txn.idempotency.RecordTerms;
-import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.lifecycle.ReplySink;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.IdempotencyRecord;
+import io.probekv.protocol.OperationDigest;
 import io.probekv.protocol.client.CommitWindow;
+import io.probekv.protocol.client.IdempotentRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
@@ -36,7 +37,7 @@ final class Execution implements IdempotentAttempt.Host {
       Loop loop,
       long requestId,
       TxnRequest.Execute request,
-      byte[] operationDigest) {
+      OperationDigest digester) {
     this.session = session;
     this.requestId = requestId;
     this.request = request;
@@ -56,12 +57,10 @@ final class Execution implements IdempotentAttempt.Host {
             request.handle(),
             options,
             new RecordTerms(
-                request.idempotencyKey(),
-                operationDigest,
-                request.requestDigest(),
+                IdempotentRequest.ofExecute(request, digester),
                 isDated ? ttlMs : IdempotencyRecord.computeUndatedTtlMs(ttlMs),
                 window == null ? 0 : window.minRecordTtlMs(),
-                CoordinatorOperation.OK));
+                /* duplicateReply= */ null));
   }
 
   private static long computeDeadline(CommitWindow window, long nowTimestamp) {

@@ -11,6 +11,7 @@ import io.probekv.protocol.SlotCursor;
 import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.WriteList;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -106,7 +107,15 @@ final class RequestChecks {
   }
 
   /** The commit that it leads to checks the sizes. */
-  static @Nullable String checkExecute(TxnRequest.Execute execute) {
+  static @Nullable String checkExecute(TxnRequest.Execute execute, int clusterVersion) {
+    byte[] result = execute.result();
+    if (result != null && clusterVersion < ClusterVersions.THIRD) {
+      return "a result needs cluster version 3; run 'probekv upgrade finalize'";
+    }
+    if (result != null && result.length > IdempotencyRecord.MAX_RESULT_BYTES) {
+      return Limits.describeExcess(
+          "result length", result.length, IdempotencyRecord.MAX_RESULT_BYTES);
+    }
     for (int i = 0; i < execute.operations().size(); i++) {
       if (execute.operations().get(i).key().equals(execute.idempotencyKey())) {
         return "an operation names the idempotency key " + execute.idempotencyKey();

@@ -4,12 +4,14 @@ import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.IdempotencyRecord;
+import io.probekv.protocol.Operation;
 import io.probekv.protocol.WriteBuffer;
 import io.probekv.protocol.legacy.FailureTexts;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link Request}. Any request may be answered with {@link Failure}. */
@@ -19,8 +21,14 @@ public sealed interface Reply
 
   /** Returns this reply to the commit of {@code buffer}, in terms of the caller's operations. */
   default Reply restoreOperation(WriteBuffer buffer) {
+    return restoreOperation(buffer, List.of());
+  }
+
+  /** Likewise, with the index of the failed one of {@code operations}. */
+  default Reply restoreOperation(WriteBuffer buffer, List<Operation> operations) {
     return this instanceof Failure failure && failure.code == ErrorCode.CONDITION_FAILED
-        ? new Failure(failure.code, buffer.restoreMessage(failure.message), failure.age, null)
+        ? new Failure(
+            failure.code, buffer.restoreMessage(failure.message, operations), failure.age, null)
         : this;
   }
 

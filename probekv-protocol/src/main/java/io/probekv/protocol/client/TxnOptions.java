@@ -20,6 +20,7 @@ import io.probekv.protocol.wire.Since;
  *     can no longer be cancelled in time.
  * @param expiryTimestamp 0, or the timestamp after which the attempt can neither lock nor prepare.
  *     An idempotency record that it writes with a TTL expires only after that timestamp.
+ * @param traceId appears in the slow log; may be empty
  */
 public record TxnOptions(
     boolean readOnly,
@@ -29,7 +30,8 @@ public record TxnOptions(
     boolean idempotent,
     boolean readsUncommitted,
     int timeoutMs,
-    @Since(ClusterVersions.THIRD) long expiryTimestamp) {
+    @Since(ClusterVersions.THIRD) long expiryTimestamp,
+    @Since(value = ClusterVersions.THIRD, ignorable = true) String traceId) {
   /** The lock timeout of a server whose settings name no other. */
   public static final int DEFAULT_LOCK_TIMEOUT_MS = 10_000;
 
@@ -55,17 +57,71 @@ public record TxnOptions(
         idempotent,
         false,
         remainingMs,
-        expiryTimestamp);
+        expiryTimestamp,
+        traceId);
   }
 
   public TxnOptions withoutUncommittedReads() {
     return new TxnOptions(
-        readOnly, age, lockTimeoutMs, label, idempotent, false, timeoutMs, expiryTimestamp);
+        readOnly,
+        age,
+        lockTimeoutMs,
+        label,
+        idempotent,
+        false,
+        timeoutMs,
+        expiryTimestamp,
+        traceId);
   }
 
   public TxnOptions withExpiry(long timestamp) {
     return new TxnOptions(
-        readOnly, age, lockTimeoutMs, label, idempotent, readsUncommitted, timeoutMs, timestamp);
+        readOnly,
+        age,
+        lockTimeoutMs,
+        label,
+        idempotent,
+        readsUncommitted,
+        timeoutMs,
+        timestamp,
+        traceId);
+  }
+
+  public TxnOptions withTraceId(String id) {
+    return id.equals(traceId)
+        ? this
+        : new TxnOptions(
+            readOnly,
+            age,
+            lockTimeoutMs,
+            label,
+            idempotent,
+            readsUncommitted,
+            timeoutMs,
+            expiryTimestamp,
+            id);
+  }
+
+  /** Creates the options of an attempt without a trace id. */
+  public TxnOptions(
+      boolean readOnly,
+      long age,
+      int lockTimeoutMs,
+      String label,
+      boolean idempotent,
+      boolean readsUncommitted,
+      int timeoutMs,
+      long expiryTimestamp) {
+    this(
+        readOnly,
+        age,
+        lockTimeoutMs,
+        label,
+        idempotent,
+        readsUncommitted,
+        timeoutMs,
+        expiryTimestamp,
+        "");
   }
 
   /** Creates the options of an attempt without an expiry. */
@@ -106,6 +162,7 @@ public record TxnOptions(
             idempotent,
             readsUncommitted,
             (int) limitMs,
-            expiryTimestamp);
+            expiryTimestamp,
+            traceId);
   }
 }

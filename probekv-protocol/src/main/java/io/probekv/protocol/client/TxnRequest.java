@@ -123,13 +123,17 @@ public sealed interface TxnRequest extends Request {
 
   /**
    * One attempt of a whole transaction, whose outcome is stored under {@code idempotencyKey} with a
-   * digest of {@code operations}. The reply is that outcome, {@link Reply.Ok} or {@code
-   * CONDITION_FAILED}, or else {@code IDEMPOTENCY_MISMATCH} or the failure of this attempt.
+   * digest of {@code operations}. The reply is that outcome, or else {@code IDEMPOTENCY_MISMATCH}
+   * or the failure of this attempt. A commit is {@link Reply.Ok} if the stored result is {@code
+   * result}, and otherwise {@link TxnReply.Values} with the stored one.
    *
    * @param recordTtlMs the record's least lifetime, or 0 to keep it forever. It is at least an hour
    *     if the request has neither a window nor a {@link TxnOptions#expiryTimestamp}.
    * @param window null unless the call has a deadline in its coordinator's time
    * @param requestDigest the caller's own identification of the request; may be empty
+   * @param isDigestDecisive whether a record with that digest is this request's, whatever its
+   *     operations
+   * @param result what a commit stores in the record, or null
    */
   @Tag(6)
   record Execute(
@@ -139,8 +143,30 @@ public sealed interface TxnRequest extends Request {
       long recordTtlMs,
       List<Operation> operations,
       @Since(value = ClusterVersions.SECOND, ignorable = true) @Nullable CommitWindow window,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) byte[] requestDigest)
+      @Since(value = ClusterVersions.SECOND, ignorable = true) byte[] requestDigest,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean isDigestDecisive,
+      @Since(ClusterVersions.THIRD) byte @Nullable [] result)
       implements TxnRequest {
+    public Execute(
+        long handle,
+        TxnOptions begin,
+        Key idempotencyKey,
+        long recordTtlMs,
+        List<Operation> operations,
+        @Nullable CommitWindow window,
+        byte[] requestDigest) {
+      this(
+          handle,
+          begin,
+          idempotencyKey,
+          recordTtlMs,
+          operations,
+          window,
+          requestDigest,
+          false,
+          null);
+    }
+
     public Execute(
         long handle,
         TxnOptions begin,
@@ -159,7 +185,15 @@ public sealed interface TxnRequest extends Request {
 
     public Execute withWindow(CommitWindow newWindow) {
       return new Execute(
-          handle, begin, idempotencyKey, recordTtlMs, operations, newWindow, requestDigest);
+          handle,
+          begin,
+          idempotencyKey,
+          recordTtlMs,
+          operations,
+          newWindow,
+          requestDigest,
+          isDigestDecisive,
+          result);
     }
   }
 

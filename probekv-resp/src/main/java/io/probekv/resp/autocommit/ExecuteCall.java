@@ -4,13 +4,14 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.OperationDigest;
 import io.probekv.protocol.client.CommitWindow;
+import io.probekv.protocol.client.IdempotentRequest;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.client.StoredOutcomes;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.retry.RetryPolicy;
 import io.probekv.resp.attempt.CoordinatorAccess;
+import io.probekv.resp.codec.RespValue;
 import io.probekv.resp.command.Job;
 import java.util.List;
 import java.util.OptionalLong;
@@ -91,16 +92,18 @@ public final class ExecuteCall {
     CoordinatorAccess started = context.createCommandAttempt(execute.client());
     attempt = started;
     started.sendRequest(
-        new TxnRequest.Execute(
-            CoordinatorAccess.HANDLE,
+        createRequest(
             new TxnOptions(
-                    false, policy.getAge(), 0, execute.client().name(), true, false, remainingMs)
-                .withExpiry(execute.lifetime().expiryTimestamp()),
-            execute.idempotencyKey(),
-            execute.lifetime().computeStoredTtlMs(),
-            execute.operations(),
-            window == null ? null : window.withSendTimestamp(0),
-            IdempotencyRecord.NO_DIGEST),
+                false,
+                policy.getAge(),
+                0,
+                execute.client().name(),
+                true,
+                false,
+                remainingMs,
+                execute.lifetime().expiryTimestamp(),
+                execute.traceId()),
+            window == null ? null : window.withSendTimestamp(0)),
         reply -> {
           if (reply instanceof Reply.Failure failure
               && failure.code() != ErrorCode.CONDITION_FAILED
@@ -112,6 +115,28 @@ public final class ExecuteCall {
           }
         });
     return started::sendRollback;
+  }
+
+  private TxnRequest.Execute createRequest(TxnOptions options, @Nullable CommitWindow window) {
+    return new TxnRequest.Execute(
+        CoordinatorAccess.HANDLE,
+        options,
+        execute.idempotencyKey(),
+        execute.lifetime().computeStoredTtlMs(),
+        execute.operations(),
+        window,
+        execute.digest(),
+        /* isDigestDecisive= */ true,
+        execute.result());
+  }
+
+  /** Returns the reply to {@code execute}, whose call has ended with {@code outcome}. */
+  public static RespValue encodeOutcome(Job.Execute execute, Reply outcome) {
+    if (outcome instanceof Reply.Failure) {
+      return RespValue.encodeReply(outcome);
+    }
+    byte[] result = IdempotentRequest.selectResult(outcome, execute.result());
+    return result == null ? RespValue.OK : new RespValue.BulkString(result);
   }
 
   /** Reports {@code failure}, or the stored outcome if the deadline has just passed. */
@@ -137,11 +162,8 @@ public final class ExecuteCall {
     byte[] value = stored.values().get(0);
     return value == null
         ? unknown
-        : StoredOutcomes.decodeOutcome(
-            execute.idempotencyKey(),
-            value,
-            stored.getKind(0),
-            new OperationDigest().computeDigest(execute.operations()),
-            IdempotencyRecord.NO_DIGEST);
+        : IdempotentRequest.ofExecute(
+                createRequest(TxnOptions.DEFAULT, null), new OperationDigest())
+            .decodeOutcome(value, stored.getKind(0));
   }
 }

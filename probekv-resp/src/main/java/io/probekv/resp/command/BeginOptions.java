@@ -39,6 +39,7 @@ public record BeginOptions(
     boolean readOnly = false;
     Key idempotencyKey = null;
     String label = defaultLabel;
+    String traceId = "";
     long inheritedAge = 0;
     int lockTimeoutMs = 0;
     int timeoutMs = 0;
@@ -53,6 +54,7 @@ public record BeginOptions(
         case "EX", "PX", "EXAT", "PXAT" -> lifetime = lifetime.parseOption(option, arguments);
         case "DIGEST" -> digest = arguments.readDigest();
         case "LABEL" -> label = arguments.readText("label");
+        case "TRACE" -> traceId = arguments.readText("trace id");
         case "LOCKTIMEOUT" -> lockTimeoutMs = arguments.readPositiveInt(option);
         case "TIMEOUT" -> timeoutMs = arguments.readPositiveInt(option);
         case "RETRY" -> inheritedAge = arguments.readToken().age();
@@ -78,7 +80,8 @@ public record BeginOptions(
             idempotencyKey != null,
             false,
             timeoutMs,
-            lifetime.expiryTimestamp()),
+            lifetime.expiryTimestamp(),
+            traceId),
         idempotencyKey,
         lifetime,
         digest,

@@ -33,12 +33,17 @@ public sealed interface Job {
    *
    * @param client has the command's label as its name
    * @param timeoutMs from the command's arrival, or 0 if it set none
+   * @param digest empty without {@code DIGEST}
+   * @param result null without {@code RESULT}
    */
   record Execute(
       ClientIdentity client,
       Key idempotencyKey,
       RecordLifetime lifetime,
       int timeoutMs,
+      byte[] digest,
+      byte @Nullable [] result,
+      String traceId,
       List<Operation> operations)
       implements Job {}
 

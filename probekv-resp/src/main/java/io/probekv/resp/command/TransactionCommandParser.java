@@ -3,6 +3,7 @@ package io.probekv.resp.command;
 import io.probekv.core.auth.Role;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.Operation;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionCommandParser {
   private static final int DEFAULT_SCAN_COUNT = 100;
   private static final Set<String> EXECUTE_OPTIONS =
-      Set.of("EX", "PX", "EXAT", "PXAT", "TIMEOUT", "LABEL");
+      Set.of("EX", "PX", "EXAT", "PXAT", "TIMEOUT", "LABEL", "DIGEST", "RESULT", "TRACE");
   private static final Set<String> TOKENLESS_COMMANDS =
       Set.of("TXN.BEGIN", "TXN.EXEC", "TXN.OUTCOME");
   private static final String OVERVIEW =
@@ -90,11 +91,17 @@ public final class TransactionCommandParser {
     RecordLifetime lifetime = RecordLifetime.FOREVER;
     int timeoutMs = 0;
     String label = client.name();
+    byte[] digest = IdempotencyRecord.NO_DIGEST;
+    byte[] result = null;
+    String traceId = "";
     String keyword = arguments.readKeyword("operation");
     for (; EXECUTE_OPTIONS.contains(keyword); keyword = arguments.readKeyword("operation")) {
       switch (keyword) {
         case "TIMEOUT" -> timeoutMs = arguments.readPositiveInt(keyword);
         case "LABEL" -> label = arguments.readText("label");
+        case "DIGEST" -> digest = arguments.readDigest();
+        case "RESULT" -> result = arguments.readBytes("result");
+        case "TRACE" -> traceId = arguments.readText("trace id");
         default -> lifetime = lifetime.parseOption(keyword, arguments);
       }
     }
@@ -105,6 +112,9 @@ public final class TransactionCommandParser {
         idempotencyKey,
         lifetime,
         timeoutMs,
+        digest,
+        result,
+        traceId,
         appendOperations(arguments, operations));
   }
 

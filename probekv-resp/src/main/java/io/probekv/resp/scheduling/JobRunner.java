@@ -147,7 +147,7 @@ final class JobRunner {
               execute,
               entry.getQueuedMs(service.loop.getMonotonicMs()),
               entry.unreadMs,
-              callback);
+              outcome -> onReply.accept(entry, ExecuteCall.encodeOutcome(execute, outcome)));
       entry.lockWaitCheck = call::isQueuedForLock;
       entry.retries = call.start();
       entry.cancelTask = entry.retries::cancel;

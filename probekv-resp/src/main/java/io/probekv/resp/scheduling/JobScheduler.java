@@ -87,6 +87,7 @@ public final class JobScheduler {
   /** Beyond this many bytes of replies that wait for earlier ones, only the first job may read. */
   private static final long MAX_HELD_REPLY_BYTES = 8 << 20;
 
+  private final RespService service;
   private final Loop loop;
   private final Output output;
   private final JobRunner runner;
@@ -126,6 +127,7 @@ public final class JobScheduler {
   private boolean closed;
 
   public JobScheduler(RespService service, long connectionId, Output output) {
+    this.service = service;
     this.loop = service.loop;
     this.output = output;
     this.metrics = service.metrics;
@@ -456,5 +458,9 @@ public final class JobScheduler {
 
   private static boolean isPlain(Job job) {
     return job instanceof Job.Plain || job instanceof Job.Block || job instanceof Job.Scan;
+  }
+
+  public RespService getService() {
+    return service;
   }
 }

@@ -1,6 +1,9 @@
 package io.probekv.resp.scheduling;
 
 import io.probekv.core.runtime.Loop;
+import io.probekv.core.runtime.ShardRouter;
+import io.probekv.core.txn.Coordinator;
+import io.probekv.protocol.RequestException;
 import io.probekv.resp.attempt.CoordinatorAccess;
 import io.probekv.resp.autocommit.AutocommitContext;
 import io.probekv.resp.token.TokenRouter;
@@ -8,6 +11,7 @@ import io.probekv.resp.token.TokenTable;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** What the RESP connections of one loop share. It does no I/O, so it runs in the simulator too. */
 public final class RespService {
@@ -20,6 +24,8 @@ public final class RespService {
   private final TokenRouter tokenRouter;
 
   final CoordinatorAccess.Factory attempts;
+
+  private @Nullable ShardRouter router;
 
   /** {@code isMember} tells whether a server id is in the cluster map. */
   public RespService(
@@ -39,6 +45,18 @@ public final class RespService {
 
   public AutocommitContext getAutocommitContext() {
     return autocommit;
+  }
+
+  public void setRouter(ShardRouter router) {
+    this.router = router;
+  }
+
+  /** Returns the loop's view of the leaders, or throws {@code UNAVAILABLE} while it has none. */
+  public ShardRouter getRouter() {
+    if (router == null) {
+      throw new RequestException(Coordinator.NOT_STARTED.code(), Coordinator.NOT_STARTED.message());
+    }
+    return router;
   }
 
   public Loop getLoop() {

@@ -8,11 +8,11 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.core.txn.idempotency.IdempotentAttempt;
 import io.probekv.core.txn.idempotency.RecordTerms;
 import io.probekv.protocol.ErrorCode;
-import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.RequestException;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteBuffer;
+import io.probekv.protocol.client.IdempotentRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
@@ -95,9 +95,7 @@ final class TokenTransaction {
                 HANDLE,
                 options.attemptOptions(),
                 new RecordTerms(
-                    key,
-                    options.digest(),
-                    IdempotencyRecord.NO_DIGEST,
+                    IdempotentRequest.ofTransaction(key, options.digest()),
                     options.lifetime().computeStoredTtlMs(),
                     0,
                     Reply.Failure.of(
@@ -244,7 +242,7 @@ final class TokenTransaction {
     WriteBuffer buffer = new WriteBuffer();
     try {
       if (idempotentAttempt == null) {
-        commit.operations().forEach(buffer::append);
+        buffer.appendAll(commit.operations());
       } else if (commit.operations().stream()
           .anyMatch(operation -> operation instanceof Write && operation.key().equals(key))) {
         throw new RequestException(
@@ -260,7 +258,10 @@ final class TokenTransaction {
     TxnRequest request =
         new TxnRequest.Commit(HANDLE, null, buffer.getWrites(), buffer.getConditions());
     coordinator.sendRequest(
-        request, reply -> handleReply(request, reply.restoreOperation(buffer), ok -> succeed()));
+        request,
+        reply ->
+            handleReply(
+                request, reply.restoreOperation(buffer, commit.operations()), ok -> succeed()));
   }
 
   /** Ends the attempt without writes. A deposed leader's values fail here. */

@@ -48,7 +48,15 @@ class KeyQueuesTest {
       operations.add(new Write.Add(Key.of("key" + random.nextInt(4)), 1, floor));
     }
     return new JobEntry(
-        new Job.Execute(null, Key.of("id" + index), new RecordLifetime(0, 0), 0, operations),
+        new Job.Execute(
+            null,
+            Key.of("id" + index),
+            new RecordLifetime(0, 0),
+            0,
+            new byte[0],
+            null,
+            "",
+            operations),
         0,
         false,
         0);

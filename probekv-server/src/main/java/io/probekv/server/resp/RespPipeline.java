@@ -44,6 +44,7 @@ public final class RespPipeline {
    */
   public ServerLoop.MessageHandler attachNode(Node node) {
     this.node = node;
+    service.setRouter(node.getRouter());
     startGate.scheduleOpening(context.getLoop());
     return (senderId, message) -> {
       if (message instanceof TokenMessage tokenMessage) {

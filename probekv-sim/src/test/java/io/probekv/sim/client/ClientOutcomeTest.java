@@ -1,6 +1,7 @@
 package io.probekv.sim.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.probekv.client.AsyncTransaction;
 import io.probekv.client.Operations;
@@ -294,6 +295,36 @@ class ClientOutcomeTest extends SimClientFixture {
                 first, first, TransactionOptions.DEFAULT, first.withRequestDigest(new byte[] {2})))
         .map(options -> awaitOutcome(startDebit(Method.EXECUTE, options)))
         .containsExactly("OK", "OK", "OK", "IDEMPOTENCY_MISMATCH");
+    assertThat(readDebitCount()).isEqualTo(1);
+  }
+
+  @Test
+  void rebuiltExecuteGetsTheFirstResultOrDecline() {
+    TransactionOptions options = TransactionOptions.DEFAULT.withRequestDigest(new byte[] {1});
+    byte[] expected = {-1, 1};
+
+    for (byte copy = 1; copy <= 2; copy++) {
+      Operations debit = new Operations().putLong("time", copy).add(BALANCE, -1);
+      assertThat(
+              awaitResult(client.executeAsync(PAYMENT_ID, options, debit, new byte[] {-1, copy})))
+          .isEqualTo(expected);
+      Operations overdraft = new Operations().putLong("time", copy).add(BALANCE, -1, -copy);
+      assertThatThrownBy(() -> awaitResult(client.executeAsync("declined", options, overdraft)))
+          .isInstanceOfSatisfying(
+              ProbeKvException.class,
+              decline -> assertThat(decline.getOperationIndex()).isEqualTo(1));
+    }
+    byte[] stored =
+        awaitResult(
+            client.runIdempotentAsync(
+                PAYMENT_ID,
+                options,
+                transaction -> CompletableFuture.completedFuture(new byte[0])));
+    assertThat(stored).isEqualTo(expected);
+    assertThat(
+            awaitResult(
+                client.executeAsync(PAYMENT_ID, options, new Operations().add(BALANCE, -1))))
+        .isNull();
     assertThat(readDebitCount()).isEqualTo(1);
   }
 

@@ -117,7 +117,7 @@ final class ExecutionTest extends TwoShardFixture {
             .toArray(Operation[]::new);
 
     assertThat(((Reply.Failure) cluster.awaitReply(execute(coordinator, conditions))).message())
-        .isEqualTo("IFABSENT " + lastKey + " is false");
+        .isEqualTo("IFABSENT " + lastKey + " is false (operation " + (keys.size() - 1) + ")");
   }
 
   @Test

@@ -125,6 +125,7 @@ final class SimRespCluster {
                   isStarted.getAsBoolean()
                       && node.getRouter().getClusterMap().findServer(serverId) != null,
               simulator.getRandom().split());
+      service.setRouter(node.getRouter());
       loop.setMessageHandler(
           (senderId, message) -> {
             if (message instanceof TokenMessage tokenMessage) {

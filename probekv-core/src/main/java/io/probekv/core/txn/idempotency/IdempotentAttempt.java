@@ -73,13 +73,11 @@ public final class IdempotentAttempt {
         buffer.append(new Condition.Absent(terms.key()));
       }
       buffer.append(terms.createWrite(/* declineMessage= */ null));
-      for (int i = 0; i < operations.size(); i++) {
-        buffer.append(operations.get(i));
-      }
+      buffer.appendAll(operations);
     } catch (RequestException e) {
       var failure = new Reply.Failure(e.getCode(), e.getMessage(), options.age(), null);
       if (!isRecordLocked) {
-        handleCommitReply(failure, operations, false);
+        handleCommitReply(failure, failure, operations, false);
       } else if (failure.code() == ErrorCode.CONDITION_FAILED) {
         storeDecline(failure.message(), failure);
       } else {
@@ -90,7 +88,9 @@ public final class IdempotentAttempt {
     host.sendRequest(
         new TxnRequest.Commit(
             handle, isRecordLocked ? null : options, buffer.getWrites(), buffer.getConditions()),
-        reply -> handleCommitReply(reply.restoreOperation(buffer), operations, isRecordLocked));
+        reply ->
+            handleCommitReply(
+                reply, reply.restoreOperation(buffer, operations), operations, isRecordLocked));
   }
 
   /** Stores a decline with {@code message} in the locked record, and then reports {@code reply}. */
@@ -118,7 +118,9 @@ public final class IdempotentAttempt {
         });
   }
 
-  private void handleCommitReply(Reply reply, List<Operation> operations, boolean wasRecordLocked) {
+  /** {@code restored} is {@code reply} in terms of the {@code operations}. */
+  private void handleCommitReply(
+      Reply reply, Reply restored, List<Operation> operations, boolean wasRecordLocked) {
     if (!(reply instanceof Reply.Failure decline && decline.code() == ErrorCode.CONDITION_FAILED)) {
       host.reportResult(reply);
       return;
@@ -136,7 +138,7 @@ public final class IdempotentAttempt {
           if (namesRecord) {
             commitOperations(operations, /* isRecordLocked= */ true);
           } else {
-            storeDecline(decline.message(), decline);
+            storeDecline(((Reply.Failure) restored).message(), restored);
           }
         });
   }

@@ -2,8 +2,11 @@ package io.probekv.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.client.IdempotentRequest;
 import io.probekv.protocol.client.Reply;
-import io.probekv.protocol.client.StoredOutcomes;
+import io.probekv.protocol.client.Request;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnRequest;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class StoredOutcomesTest {
+class IdempotentRequestTest {
   private static final Key KEY = Key.of("payment");
   private static final byte[] OPERATION_DIGEST = new OperationDigest().computeDigest(List.of());
 
@@ -20,8 +23,11 @@ class StoredOutcomesTest {
   @NullSource
   @ValueSource(strings = "IFABSENT \u00ff is false")
   void requestDigestIsComparedAndKeepsTheRecordValidForRelease1(@Nullable String declineMessage) {
+    IdempotentRequest request = createRequest(new byte[] {-1, 0});
     byte[] value =
-        StoredOutcomes.createRecord(OPERATION_DIGEST, new byte[] {-1, 0}, declineMessage)
+        (declineMessage == null
+                ? request.createCommitRecord()
+                : request.createDeclineRecord(declineMessage))
             .toWrite(KEY, 0)
             .value();
     Reply expected =
@@ -34,7 +40,7 @@ class StoredOutcomesTest {
     assertThat(((Reply.Failure) decodeOutcome(value, new byte[] {-1})).code())
         .isEqualTo(ErrorCode.IDEMPOTENCY_MISMATCH);
     assertThat(
-            IdempotencyRecord.decodeRecord(KEY, value, ValueKind.RECORD, OPERATION_DIGEST).digest())
+            IdempotencyRecord.decodeRecord(KEY, value, ValueKind.RECORD, record -> true).digest())
         .isEqualTo(OPERATION_DIGEST);
   }
 
@@ -51,7 +57,42 @@ class StoredOutcomesTest {
   }
 
   private static Reply decodeOutcome(byte[] value, byte[] requestDigest) {
-    return StoredOutcomes.decodeOutcome(
-        KEY, value, ValueKind.RECORD, OPERATION_DIGEST, requestDigest);
+    return createRequest(requestDigest).decodeOutcome(value, ValueKind.RECORD);
+  }
+
+  private static IdempotentRequest createRequest(byte[] requestDigest) {
+    return new IdempotentRequest(KEY, OPERATION_DIGEST, requestDigest, false, null);
+  }
+
+  @Test
+  void releasedRecordOfOtherOperationsMatchesOnlyADecisiveDigest() {
+    byte[] digest = {7};
+    byte[] value =
+        new IdempotencyRecord(
+                new byte[16], IdempotencyRecord.ResultType.NONE, new byte[] {-1, '0', '7'})
+            .toWrite(KEY, 0)
+            .value();
+
+    assertThat(((Reply.Failure) decodeOutcome(value, digest)).code())
+        .isEqualTo(ErrorCode.IDEMPOTENCY_MISMATCH);
+    assertThat(
+            new IdempotentRequest(KEY, OPERATION_DIGEST, digest, true, null)
+                .decodeOutcome(value, ValueKind.RECORD))
+        .isEqualTo(new Reply.Ok());
+    assertThat(
+            IdempotentRequest.ofTransaction(KEY, digest)
+                .decodeRecord(value, ValueKind.RECORD)
+                .payload())
+        .isEmpty();
+  }
+
+  @Test
+  void emptyResultSurvivesTheCodec() {
+    var execute =
+        new TxnRequest.Execute(
+            1, TxnOptions.DEFAULT, KEY, 0, List.of(), null, new byte[0], false, new byte[0]);
+
+    assertThat(((TxnRequest.Execute) Request.CODEC.decode(Request.CODEC.encode(execute))).result())
+        .isEmpty();
   }
 }
