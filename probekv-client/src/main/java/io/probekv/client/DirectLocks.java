@@ -37,6 +37,10 @@ final class DirectLocks {
     reportedAtMicros = loop.getNowMicros();
   }
 
+  boolean hasCongestedLock() {
+    return hasCongestedLock;
+  }
+
   /** Records that the attempt has passed admission, so that shards grant it congested keys. */
   void recordCongestedLock() {
     hasCongestedLock = true;
@@ -76,6 +80,7 @@ final class DirectLocks {
     leader.sendRepeatable(
         new TxnRequest.TryLock(
             shard.id(), attempt, label, stepCount, read.exclusive(), keys, hasCongestedLock),
+        hasCongestedLock,
         reply -> {
           if (reply instanceof TxnReply.Locked locked) {
             unreportedGrants = unreportedGrants.isEmpty() ? new ArrayList<>(2) : unreportedGrants;

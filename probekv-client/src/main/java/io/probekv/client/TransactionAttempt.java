@@ -625,8 +625,8 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
         };
     long requestId =
         isRepeatable(request)
-            ? coordinator.sendRepeatable(addGrants(request), onReply)
-            : coordinator.send(addGrants(request), abandonable, onReply);
+            ? coordinator.sendRepeatable(addGrants(request), isUrgent(), onReply)
+            : coordinator.send(addGrants(request), abandonable, isUrgent(), onReply);
     // On a closed connection the callback has run, and may have restarted the transaction.
     if (sentHandle == handle) {
       lastRequestId = requestId;
@@ -636,6 +636,11 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
       scanRecovery.recordRequest();
     }
     return requestId;
+  }
+
+  /** An urgent request may pass earlier ones, so it must be the attempt's only request. */
+  private boolean isUrgent() {
+    return directLocks != null && directLocks.hasCongestedLock() && pendingReads.size() <= 1;
   }
 
   /** Returns whether giving up {@code request} costs its caller no more than a retry. */
@@ -725,7 +730,7 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
     openOnServer = false;
     firstRequestId = 0;
     if (needsRollback) {
-      connection.send(addGrants(new TxnRequest.Rollback(handle)), true, onReleased);
+      connection.send(addGrants(new TxnRequest.Rollback(handle)), true, isUrgent(), onReleased);
     } else {
       onReleased.accept(ROLLED_BACK);
     }

@@ -259,6 +259,7 @@ public final class Server {
             nodes[loop.getLoopIndex()] = node;
             barrier.arriveAndAwaitAdvance();
             loop.attachReceiver(respPipelines.get(loop.getLoopIndex()).attachNode(node));
+            loop.attachClusterVersion(node::getClusterVersion);
             loop.attachPrefetcher(node.getShardHost()::prefetchKeys);
             node.start();
             if (loop.getLoopIndex() == 0) {

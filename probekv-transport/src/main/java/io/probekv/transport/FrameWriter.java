@@ -34,10 +34,23 @@ public final class FrameWriter {
 
   /** Sends all appended messages. The channel must be connected; a failed write closes it. */
   public void flush() {
+    endFrame();
+    channel.flush();
+  }
+
+  /** Makes the next message the first of its frame. */
+  public void endFrame() {
     if (frame.size() > 0) {
       writeFrame();
     }
-    channel.flush();
+  }
+
+  /** Appends a frame without messages. */
+  public void appendEmptyFrame() {
+    endFrame();
+    channel
+        .write(channel.alloc().ioBuffer(Integer.BYTES).writeInt(0))
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
   }
 
   /** Sends a frame without messages, ahead of those that are appended but not yet written. */

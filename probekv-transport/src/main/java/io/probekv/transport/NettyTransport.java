@@ -129,6 +129,17 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
     flusher.recordRequest(request instanceof TxnRequest.TryLock);
   }
 
+  @Override
+  public void writeUrgentRequest(long requestId, Request request) {
+    FrameWriter frames = Objects.requireNonNull(writer);
+    frames.appendEmptyFrame();
+    encodeRequest(frames.beginMessage(), requestId, request);
+    frames.endFrame();
+    if (!flusher.tryFlushNow()) {
+      flusher.recordRequest(request instanceof TxnRequest.TryLock);
+    }
+  }
+
   private void flushRequests() {
     try {
       delayAcknowledgements();

@@ -8,9 +8,12 @@ package io.probekv.transport;
  * request that follows from a reply does not wait. Without input it keeps the server's gap.
  */
 final class RequestFlusher {
+  /** About three times the cost of a packet. Requests that follow more closely share one. */
+  private static final long MIN_INTERVAL_MICROS = 40;
+
   private final ClientRuntime runtime;
   private final Runnable flush;
-  private final Runnable flushTask = this::runFlush;
+  private final Runnable flushTask = this::runQueuedFlush;
   private final Runnable timerTask = this::handleTimer;
   private long gapMicros;
   private long lastFlushMicros;
@@ -36,6 +39,15 @@ final class RequestFlusher {
     } else if (!isFlushQueued && !isTimerScheduled) {
       flushAfterGap();
     }
+  }
+
+  /** Flushes inside this call, unless there is a gap or the previous flush has just ended. */
+  boolean tryFlushNow() {
+    if (gapMicros > 0 || runtime.getMonotonicMicros() - lastFlushMicros < MIN_INTERVAL_MICROS) {
+      return false;
+    }
+    runFlush();
+    return true;
   }
 
   void recordInput() {
@@ -71,8 +83,12 @@ final class RequestFlusher {
     }
   }
 
-  private void runFlush() {
+  private void runQueuedFlush() {
     isFlushQueued = false;
+    runFlush();
+  }
+
+  private void runFlush() {
     hasRequests = false;
     hasInputSinceFlush = false;
     lastFlushMicros = runtime.getMonotonicMicros();

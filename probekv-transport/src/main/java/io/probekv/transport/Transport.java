@@ -31,6 +31,14 @@ public interface Transport {
    */
   void writeRequest(long requestId, Request request);
 
+  /**
+   * Like {@link #writeRequest}, for a transaction that holds a contended lock. The request does not
+   * wait for its batch, and the server may handle it before earlier ones.
+   */
+  default void writeUrgentRequest(long requestId, Request request) {
+    writeRequest(requestId, request);
+  }
+
   /** Returns false while the bytes that the socket has not accepted exceed their limit. */
   boolean isWritable();
 

@@ -84,8 +84,8 @@ public final class ServerContext {
       handler.accept(host, onReply);
     } else {
       Consumer<Reply> returnReply =
-          reply -> host.getLoop().runOnLoop(loop.getLoopIndex(), () -> onReply.accept(reply));
-      loop.runOnLoop(hostIndex, () -> handler.accept(host, returnReply));
+          reply -> host.getLoop().forwardToLoop(loop.getLoopIndex(), () -> onReply.accept(reply));
+      loop.forwardToLoop(hostIndex, () -> handler.accept(host, returnReply));
     }
   }
 }

@@ -163,6 +163,20 @@ public interface Loop {
   /** Runs {@code task} after the input at hand, before messages and log writes are flushed. */
   void runAtTurnEnd(Runnable task);
 
+  /**
+   * Runs {@code task}, on which the progress of a contended lock depends, ahead of the other input.
+   * Its messages to shards and coordinators and its replies are urgent too: they pass the other
+   * work of their loops, and do not wait for the end of a turn.
+   */
+  default void runUrgently(Runnable task) {
+    runAtTurnEnd(task);
+  }
+
   /** Runs {@code task} on another loop of this server. Tasks for one loop keep their order. */
   void runOnLoop(int loopIndex, Runnable task);
+
+  /** Like {@link #runOnLoop}, but the task of urgent work is urgent, and passes earlier ones. */
+  default void forwardToLoop(int loopIndex, Runnable task) {
+    runOnLoop(loopIndex, task);
+  }
 }

@@ -13,6 +13,7 @@ public sealed interface PeerMessage
         TokenMessage,
         RelayedMessage,
         LinkPing,
+        UrgencyMarker,
         LivenessProbe,
         EpochMessage {
   /** Returns a group id or a loop index. The receiving loop is this value modulo the loop count. */

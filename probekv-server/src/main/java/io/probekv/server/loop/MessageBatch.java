@@ -12,6 +12,9 @@ final class MessageBatch {
   /** What more messages need would leave the CPU's cache again before their delivery. */
   private static final int PREFETCH_ITEM_COUNT = 32;
 
+  /** Reading the clock after every message would cost a percent of the loop. */
+  private static final int YIELD_ITEM_COUNT = 4;
+
   private final List<Object> items = new ArrayList<>();
   private final IntArrayList senderIds = new IntArrayList();
   private final LongArrayList epochIds = new LongArrayList();
@@ -57,6 +60,9 @@ final class MessageBatch {
       } else if (epochIds.getLong(i) == loop.getEpochId()) {
         (senderId < 0 ? network : receiver)
             .handleMessage(Math.abs(senderId), (PeerMessage) items.get(i));
+      }
+      if (i % YIELD_ITEM_COUNT == 0) {
+        loop.yieldToUrgentWork();
       }
     }
     items.subList(0, itemCount).clear();

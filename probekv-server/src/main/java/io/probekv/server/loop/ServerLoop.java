@@ -16,6 +16,8 @@ import io.probekv.core.runtime.LongTurnMonitor;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.PeerMonitor;
 import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.UrgencyMarker;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -30,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -39,6 +42,10 @@ import java.util.random.RandomGenerator;
  * forwards the messages for other loops, delivers its own, runs the turn-end tasks, and then
  * flushes once per socket and once per other loop. Only {@link #execute} may be called from other
  * threads.
+ *
+ * <p>A turn of a busy loop lasts a millisecond or more, and a transaction would hold its locks for
+ * several at each step. So reading only queues the input, and {@linkplain #runUrgently urgent work}
+ * interrupts the turn between two items. See journal/decisions/urgent-work.md.
  */
 public final class ServerLoop implements Loop, Executor {
   /** Receives a message from, or sends a message to, the server {@code serverId}. */
@@ -76,10 +83,19 @@ public final class ServerLoop implements Loop, Executor {
   /** Indexed by the target loop; this loop's own element is its local queue. */
   private final MessageBatch[] batches;
 
+  private final MessageBatch[] urgentBatches;
+
+  /** The messages of other servers. Those that arrive during a turn must not prolong it. */
+  private final MessageBatch networkMessages = new MessageBatch();
+
+  private final PollTimer pollTimer = new PollTimer();
+
   /** The cost of the messages that other loops have passed to this one. */
   private final AtomicLong queuedBytes = new AtomicLong();
 
-  private final ArrayDeque<MessageBatch> receivedBatches = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> receivedBatches = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> inputTasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> urgentFlushTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> turnEndTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> flushTasks = new ArrayDeque<>();
   private final Counter droppedMessages;
@@ -89,10 +105,13 @@ public final class ServerLoop implements Loop, Executor {
   private IntPredicate unreachablePeers = peerId -> false;
   private IntPredicate slowSenders = peerId -> false;
   private Runnable noticeSender = () -> {};
+  private IntSupplier clusterVersion = () -> 0;
   private volatile Consumer<RuntimeException> failureHandler = FatalErrors::haltProcess;
   private int serverId;
   private long epochId;
   private boolean isTurnOpen;
+  private boolean isPolling;
+  private boolean isUrgent;
   private long turnStartNanos;
   private long wallClockMicros;
   private long turnCount;
@@ -112,6 +131,8 @@ public final class ServerLoop implements Loop, Executor {
     this.packetPacer = packetPacer;
     batches = new MessageBatch[loopCount];
     Arrays.setAll(batches, index -> new MessageBatch());
+    urgentBatches = new MessageBatch[loopCount];
+    Arrays.setAll(urgentBatches, index -> new MessageBatch());
     thread =
         new FastThreadLocalThread(() -> FatalErrors.runOrHalt(this::runTurns), "loop-" + loopIndex);
     thread.setDaemon(true);
@@ -149,6 +170,15 @@ public final class ServerLoop implements Loop, Executor {
     this.unreachablePeers = unreachablePeers;
     this.serverId = serverId;
     this.network = network;
+  }
+
+  public void attachClusterVersion(IntSupplier clusterVersion) {
+    this.clusterVersion = clusterVersion;
+  }
+
+  /** Returns whether all peers can read an {@link UrgencyMarker}. */
+  public boolean canMarkUrgency() {
+    return clusterVersion.getAsInt() >= ClusterVersions.THIRD;
   }
 
   /** Sets the source of {@link #isReceivingSlowMessage}. */
@@ -343,11 +373,41 @@ public final class ServerLoop implements Loop, Executor {
     batches[targetIndex].addTask(task);
   }
 
+  @Override
+  public void forwardToLoop(int targetIndex, Runnable task) {
+    (isUrgent ? urgentBatches : batches)[targetIndex].addTask(task);
+  }
+
+  @Override
+  public void runUrgently(Runnable task) {
+    urgentBatches[loopIndex].addTask(task);
+  }
+
+  /** Returns whether the current work is urgent. */
+  public boolean isUrgent() {
+    return isUrgent;
+  }
+
+  /** Runs {@code task}, which handles what a socket has read, before the turn's messages. */
+  public void runAsInput(Runnable task) {
+    inputTasks.add(task);
+  }
+
   /** Runs {@code task} on this loop, unless the loop has stopped. Any thread may call it. */
   @Override
   public void execute(Runnable task) {
+    runAtNextPoll(
+        () -> {
+          inputTasks.add(task);
+          if (eventLoop.isShuttingDown()) {
+            runQueuedTasks(inputTasks);
+          }
+        });
+  }
+
+  private void runAtNextPoll(Runnable task) {
     try {
-      eventLoop.execute(() -> runTask(task));
+      eventLoop.execute(task);
     } catch (RejectedExecutionException e) {
       if (!eventLoop.isShuttingDown()) {
         throw e;
@@ -358,6 +418,48 @@ public final class ServerLoop implements Loop, Executor {
   /** Runs {@code task} once, after the turn-end tasks. Sockets are written here. */
   public void runAtFlush(Runnable task) {
     flushTasks.add(task);
+  }
+
+  /** Runs {@code task} once, after the urgent work at hand. Sockets are written here too. */
+  public void runAtUrgentFlush(Runnable task) {
+    urgentFlushTasks.add(task);
+  }
+
+  /**
+   * Runs the urgent work, after a poll of the sockets if one is due. The caller must be between two
+   * requests or messages, since any handler may run.
+   */
+  public void yieldToUrgentWork() {
+    if (isUrgent || isPolling) {
+      return;
+    }
+    if (pollTimer.isActive() && pollTimer.isDue(System.nanoTime())) {
+      pollInput(false);
+      pollTimer.recordPoll(System.nanoTime());
+    }
+    if (hasUrgentWork()) {
+      runUrgentWork();
+    }
+  }
+
+  private boolean hasUrgentWork() {
+    return !urgentBatches[loopIndex].isEmpty() || !urgentFlushTasks.isEmpty();
+  }
+
+  private void runUrgentWork() {
+    long startNanos = System.nanoTime();
+    MessageBatch localMessages = urgentBatches[loopIndex];
+    isUrgent = true;
+    try {
+      for (int round = 0; round < MAX_ROUNDS_PER_TURN && !localMessages.isEmpty(); round++) {
+        deliverBatch(localMessages);
+      }
+      flushBatches(urgentBatches);
+      runQueuedTasks(urgentFlushTasks);
+    } finally {
+      isUrgent = false;
+    }
+    pollTimer.recordUrgentWork(startNanos, System.nanoTime());
   }
 
   /** Reads the clocks, unless this turn already has. Socket handlers call it first. */
@@ -372,7 +474,12 @@ public final class ServerLoop implements Loop, Executor {
 
   /** Passes a message from the network to the loop that it belongs to. */
   public void deliverMessage(int senderId, PeerMessage message) {
-    enqueueMessage(getTargetLoopIndex(message), senderId, message);
+    int targetIndex = getTargetLoopIndex(message);
+    if (targetIndex == loopIndex && !isUrgent) {
+      networkMessages.addMessage(senderId, epochId, message);
+    } else {
+      enqueueMessage(targetIndex, senderId, message);
+    }
   }
 
   /** Passes {@code message} to the loop that has the connection to {@code targetId}. */
@@ -385,7 +492,8 @@ public final class ServerLoop implements Loop, Executor {
   }
 
   private void enqueueMessage(int targetIndex, int senderId, PeerMessage message) {
-    MessageBatch batch = batches[targetIndex];
+    MessageBatch batch =
+        (isUrgent && UrgencyMarker.appliesTo(message) ? urgentBatches : batches)[targetIndex];
     // This loop's own queue holds only the input of one turn.
     if (targetIndex != loopIndex) {
       long targetBytes = allLoops.get(targetIndex).queuedBytes.get() + batch.sizeBytes;
@@ -412,29 +520,45 @@ public final class ServerLoop implements Loop, Executor {
   private void runTurns() {
     inputBudget.bindToCurrentThread();
     while (!eventLoop.isShuttingDown()) {
-      if (batches[loopIndex].isEmpty() && turnEndTasks.isEmpty() && flushTasks.isEmpty()) {
-        eventLoop.run(TimeUnit.SECONDS.toNanos(1));
-      } else {
-        eventLoop.runNow();
-      }
+      pollInput(!hasQueuedWork());
       runTask(this::finishTurn);
     }
+    runQueuedTasks(inputTasks);
     while (!eventLoop.isTerminated()) {
+      pollInput(false);
+    }
+  }
+
+  private boolean hasQueuedWork() {
+    return hasUrgentWork()
+        || !inputTasks.isEmpty()
+        || !networkMessages.isEmpty()
+        || !receivedBatches.isEmpty()
+        || !batches[loopIndex].isEmpty()
+        || !turnEndTasks.isEmpty()
+        || !flushTasks.isEmpty();
+  }
+
+  /** Queues the input of the sockets and of other threads, and runs the timers that are due. */
+  private void pollInput(boolean mayBlock) {
+    isPolling = true;
+    if (mayBlock) {
+      eventLoop.run(TimeUnit.SECONDS.toNanos(1));
+    } else {
       eventLoop.runNow();
     }
+    isPolling = false;
   }
 
   private void finishTurn() {
     beginTurn();
-    // Input for other loops does not wait for this loop's own work.
-    flushBatches();
-    for (MessageBatch batch = receivedBatches.poll();
-        batch != null;
-        batch = receivedBatches.poll()) {
-      queuedBytes.addAndGet(-batch.sizeBytes);
-      memory.releaseBytes(batch.sizeBytes);
-      deliverBatch(batch);
-    }
+    pollTimer.beginTurn(turnStartNanos);
+    yieldToUrgentWork();
+    runQueuedTasks(inputTasks);
+    // Input for other loops does not wait for the messages of this one.
+    flushBatches(batches);
+    runQueuedTasks(receivedBatches);
+    deliverBatch(networkMessages);
     MessageBatch localMessages = batches[loopIndex];
     for (int round = 1; round <= MAX_ROUNDS_PER_TURN; round++) {
       // Local messages go first, so that their effects share the turn's one log entry.
@@ -447,7 +571,7 @@ public final class ServerLoop implements Loop, Executor {
       }
     }
     runQueuedTasks(flushTasks);
-    flushBatches();
+    flushBatches(batches);
     long endNanos = System.nanoTime();
     isTurnOpen = false;
     longTurns.endTurn();
@@ -461,24 +585,32 @@ public final class ServerLoop implements Loop, Executor {
     batch.deliverTo(this, receiver, network, prefetcher);
   }
 
-  private static void runQueuedTasks(ArrayDeque<Runnable> tasks) {
-    for (int remaining = tasks.size(); remaining > 0; remaining--) {
-      tasks.remove().run();
+  private void runQueuedTasks(ArrayDeque<Runnable> tasks) {
+    for (int remaining = tasks.size(); remaining > 0 && !tasks.isEmpty(); remaining--) {
+      runTask(tasks.remove());
+      yieldToUrgentWork();
     }
   }
 
-  private void flushBatches() {
-    for (int index = 0; index < batches.length; index++) {
-      if (index != loopIndex && !batches[index].isEmpty()) {
-        memory.chargeBytes(batches[index].sizeBytes);
-        allLoops.get(index).acceptBatch(batches[index]);
-        batches[index] = new MessageBatch();
+  private void flushBatches(MessageBatch[] outgoing) {
+    for (int index = 0; index < outgoing.length; index++) {
+      if (index != loopIndex && !outgoing[index].isEmpty()) {
+        memory.chargeBytes(outgoing[index].sizeBytes);
+        allLoops.get(index).acceptBatch(outgoing[index], isUrgent);
+        outgoing[index] = new MessageBatch();
       }
     }
   }
 
-  private void acceptBatch(MessageBatch batch) {
+  private void acceptBatch(MessageBatch batch, boolean isUrgentBatch) {
     queuedBytes.addAndGet(batch.sizeBytes);
-    execute(() -> receivedBatches.add(batch));
+    Runnable delivery =
+        () -> {
+          queuedBytes.addAndGet(-batch.sizeBytes);
+          memory.releaseBytes(batch.sizeBytes);
+          deliverBatch(batch);
+        };
+    runAtNextPoll(
+        isUrgentBatch ? () -> runUrgently(delivery) : () -> receivedBatches.add(delivery));
   }
 }

@@ -47,6 +47,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
   private static final int MAX_LOGGED_LENGTH = 200;
   private static final int MAX_REQUESTS_PER_TURN = 2048;
+  private static final int MAX_INPUT_BYTES_PER_TURN = 256 << 10;
+  private static final int MAX_URGENT_FRAME_BYTES = 4 << 10;
 
   /**
    * One byte of a list can become 50 bytes of heap. A commit has operations, grants and their keys.
@@ -85,7 +87,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final RefusalPause refusalPause = new RefusalPause();
   private final ArrayDeque<WireReader> frames = new ArrayDeque<>();
   private final Runnable turnEndTask = this::finishTurn;
+  private final Runnable inputTask = this::processFrames;
   private @Nullable ClientSession session;
+  private boolean isInputScheduled;
+
+  /** An empty frame marks the next one, which may then pass the earlier frames. */
+  private boolean isNextFrameUrgent;
+
+  private long turnInputBytes;
   private boolean isTurnEndScheduled;
   private boolean isStallCheckScheduled;
   private int turnRequestCount;
@@ -140,8 +149,50 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext unused, Object frame) {
     incompleteFrameBytes = 0;
-    frames.add((WireReader) frame);
-    processFrames();
+    WireReader input = (WireReader) frame;
+    boolean isUrgent = isNextFrameUrgent && input.getRemainingBytes() <= MAX_URGENT_FRAME_BYTES;
+    isNextFrameUrgent = !input.hasRemaining();
+    turnInputBytes += input.getRemainingBytes();
+    if (turnInputBytes > MAX_INPUT_BYTES_PER_TURN) {
+      channel.config().setAutoRead(false);
+    }
+    if (isNextFrameUrgent) {
+      return;
+    }
+    if (isUrgent) {
+      context.getLoop().runUrgently(() -> processUrgentFrame(input));
+    } else {
+      queueFrame(input);
+    }
+  }
+
+  private void queueFrame(WireReader input) {
+    frames.add(input);
+    scheduleInput();
+  }
+
+  private void scheduleInput() {
+    if (!isInputScheduled) {
+      isInputScheduled = true;
+      context.getLoop().runAsInput(inputTask);
+    }
+  }
+
+  private void processUrgentFrame(WireReader input) {
+    scheduleTurnEnd();
+    while (input.hasRemaining() && acceptsRequest()) {
+      processRequest(input);
+    }
+    if (input.hasRemaining() && channel.isActive()) {
+      queueFrame(input);
+    }
+  }
+
+  private boolean acceptsRequest() {
+    return !isPaused
+        && channel.isActive()
+        && channel.isWritable()
+        && turnRequestCount < MAX_REQUESTS_PER_TURN;
   }
 
   @Override
@@ -182,13 +233,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private void processFrames() {
     context.beginTurn();
     scheduleTurnEnd();
-    while (!frames.isEmpty()
-        && !isPaused
-        && channel.isActive()
-        && channel.isWritable()
-        && turnRequestCount < MAX_REQUESTS_PER_TURN) {
+    isInputScheduled = false;
+    while (!frames.isEmpty() && acceptsRequest()) {
       if (frames.getFirst().hasRemaining()) {
         processRequest(frames.getFirst());
+        context.getLoop().yieldToUrgentWork();
       } else {
         frames.removeFirst();
       }
@@ -264,7 +313,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             pauseMs,
             () -> {
               isPaused = false;
-              processFrames();
+              scheduleInput();
             });
   }
 
@@ -366,7 +415,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (channel.isActive()) {
       reportChanges();
       writeReply(writer, requestId, reply instanceof TxnReply.Pong pong ? adaptPong(pong) : reply);
-      if (reply instanceof TxnReply.Locked) {
+      if (reply instanceof TxnReply.Values values && values.hasCongestedLock()) {
+        // The request was not urgent, because the client learns of the contention only now.
+        flusher.flushUrgently();
+      } else if (reply instanceof TxnReply.Locked) {
         // The transaction holds its locks for each further step.
         flusher.flushAtTurnEnd();
       } else {
@@ -422,9 +474,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private void finishTurn() {
     isTurnEndScheduled = false;
     turnRequestCount = 0;
+    turnInputBytes = 0;
     recordBufferUsage();
-    if (!frames.isEmpty() && !isPaused && channel.isWritable()) {
-      context.getLoop().runAtTurnEnd(this::processFrames);
+    boolean hasInput = !frames.isEmpty() || !channel.config().isAutoRead();
+    if (hasInput && !isPaused && channel.isWritable()) {
+      scheduleInput();
     }
   }
 

@@ -18,19 +18,31 @@ final class FlushScheduler {
 
   private final ServerLoop loop;
   private final Runnable flush;
-  private final Runnable flushTask = this::runFlush;
+  private final Runnable flushTask = this::runFlushIfDue;
+  private final Runnable urgentFlushTask = this::runUrgentFlush;
   private final Runnable timerTask = this::flushAtTurnEnd;
   private @Nullable Future<?> timer;
   private long dueMicros = NOT_DUE;
   private long lastFlushMicros;
+  private boolean isUrgentFlushQueued;
 
   FlushScheduler(ServerLoop loop, Runnable flush) {
     this.loop = loop;
     this.flush = flush;
   }
 
+  /** Flushes after the urgent work at hand, which interrupts the turn. */
+  void flushUrgently() {
+    if (!isUrgentFlushQueued) {
+      isUrgentFlushQueued = true;
+      loop.runAtUrgentFlush(urgentFlushTask);
+    }
+  }
+
   void flushAtTurnEnd() {
-    if (dueMicros != 0) {
+    if (loop.isUrgent()) {
+      flushUrgently();
+    } else if (dueMicros != 0) {
       dueMicros = 0;
       cancelTimer();
       loop.runAtFlush(flushTask);
@@ -39,7 +51,7 @@ final class FlushScheduler {
 
   /** Flushes once the gap after the previous packet has passed. */
   void flushAfterGap() {
-    if (dueMicros != 0) {
+    if (dueMicros != 0 || loop.isUrgent()) {
       flushWithin(
           lastFlushMicros + loop.getPacketPacer().getGapMicros() - loop.getMonotonicMicros());
     }
@@ -60,6 +72,19 @@ final class FlushScheduler {
     if (timer != null) {
       timer.cancel(false);
       timer = null;
+    }
+  }
+
+  private void runUrgentFlush() {
+    isUrgentFlushQueued = false;
+    cancelTimer();
+    runFlush();
+  }
+
+  /** An urgent flush may have sent everything. */
+  private void runFlushIfDue() {
+    if (dueMicros == 0) {
+      runFlush();
     }
   }
 

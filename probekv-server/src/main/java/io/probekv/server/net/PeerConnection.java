@@ -18,6 +18,7 @@ import io.probekv.protocol.peer.LinkPing;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.UrgencyMarker;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Handshake;
@@ -140,6 +141,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       backlog.clear();
       CODEC.write(writer.beginMessage(), new EpochMessage.SenderEpoch(sentEpochId));
     }
+    if (loop.isUrgent() && UrgencyMarker.appliesTo(message) && loop.canMarkUrgency()) {
+      pendingMessages.add(UrgencyMarker.INSTANCE);
+    }
     pendingMessages.add(message);
     if (message instanceof ShardMessage.QueryUnresolved
         || message instanceof ShardMessage.UnresolvedReport) {
@@ -176,7 +180,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     for (PeerMessage message : messages) {
       if (backlog.isEmpty() && channel.isWritable()) {
         CODEC.write(writer.beginMessage(), message);
-      } else {
+      } else if (!(message instanceof UrgencyMarker)) {
         writeOrQueueMessage(message);
       }
     }
@@ -231,19 +235,30 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       ChannelErrors.closeWithWarning(channel, versionMismatch);
       return;
     }
+    boolean isMarked = false;
     while (input.hasRemaining()) {
       PeerMessage message = CODEC.read(input);
       if (message instanceof EpochMessage.SenderEpoch sender) {
         receivedEpochId = sender.epochId();
       }
-      if (!(message instanceof LinkPing ping)) {
-        PeerMessage notice = EpochMessage.checkEpochs(message, receivedEpochId, loop.getEpochId());
-        receiver.handleMessage(peerId, notice == null ? message : notice);
-      } else if (ping.isReply()) {
-        receiver.handleMessage(peerId, message);
-      } else {
-        sendMessage(new LinkPing(true));
+      long senderEpochId = receivedEpochId;
+      if (isMarked && UrgencyMarker.appliesTo(message)) {
+        loop.runUrgently(() -> receiveMessage(message, senderEpochId));
+      } else if (!(message instanceof UrgencyMarker)) {
+        receiveMessage(message, senderEpochId);
       }
+      isMarked = message instanceof UrgencyMarker;
+    }
+  }
+
+  private void receiveMessage(PeerMessage message, long senderEpochId) {
+    if (!(message instanceof LinkPing ping)) {
+      PeerMessage notice = EpochMessage.checkEpochs(message, senderEpochId, loop.getEpochId());
+      receiver.handleMessage(peerId, notice == null ? message : notice);
+    } else if (ping.isReply()) {
+      receiver.handleMessage(peerId, message);
+    } else {
+      sendMessage(new LinkPing(true));
     }
   }
 

@@ -228,7 +228,7 @@ public final class CallLocker {
 
   void onWaitEnded(ShardTransaction transaction, int waitId, Key key, AcquireResult result) {
     if (endedWaits.isEmpty()) {
-      context.loop.runAtTurnEnd(this::processEndedWaits);
+      context.loop.runUrgently(this::processEndedWaits);
     }
     endedWaits.add(new EndedWait(transaction, waitId, key, result));
   }

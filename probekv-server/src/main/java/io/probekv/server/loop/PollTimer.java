@@ -1,0 +1,41 @@
+package io.probekv.server.loop;
+
+/**
+ * Decides when a turn is interrupted to poll the sockets for urgent input. A loop that has had no
+ * urgent work recently never polls. See journal/decisions/urgent-work.md.
+ */
+final class PollTimer {
+  /** A poll without input costs about 1 microsecond. */
+  static final long INTERVAL_NANOS = 100_000;
+
+  static final long ACTIVE_NANOS = 20_000_000;
+
+  private long activeUntilNanos;
+  private long dueNanos;
+  private boolean isActive;
+
+  /** Follows the poll with which every turn starts. */
+  void beginTurn(long nowNanos) {
+    isActive &= nowNanos - activeUntilNanos < 0;
+    dueNanos = nowNanos + INTERVAL_NANOS;
+  }
+
+  boolean isActive() {
+    return isActive;
+  }
+
+  boolean isDue(long nowNanos) {
+    return isActive && nowNanos - dueNanos >= 0;
+  }
+
+  void recordPoll(long nowNanos) {
+    dueNanos = nowNanos + INTERVAL_NANOS;
+  }
+
+  /** Other work gets as much time before the next poll, so that urgent work cannot starve it. */
+  void recordUrgentWork(long startNanos, long endNanos) {
+    isActive = true;
+    activeUntilNanos = endNanos + ACTIVE_NANOS;
+    dueNanos = endNanos + Math.max(dueNanos - startNanos, endNanos - startNanos);
+  }
+}
