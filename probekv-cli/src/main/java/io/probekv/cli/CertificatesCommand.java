@@ -1,10 +1,12 @@
 package io.probekv.cli;
 
+import io.probekv.core.auth.KeyPatterns;
 import io.probekv.core.auth.Role;
 import io.probekv.server.security.CredentialDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -55,9 +57,17 @@ final class CertificatesCommand {
               required = true,
               paramLabel = "ROLE",
               description = "read-only, read-write or admin.")
-          String role)
+          String role,
+      @Option(
+              names = "--keys",
+              paramLabel = "PATTERN,...",
+              description =
+                  "Limit the user to the keys that match a glob pattern, such as '{*}:refund:*'.")
+          @Nullable List<String> patterns)
       throws IOException {
-    issueUser(CredentialDirectory.open(directory), name, Role.parseUserRole(role));
+    KeyPatterns keys =
+        patterns == null ? KeyPatterns.ALL : KeyPatterns.parseList(String.join(",", patterns));
+    issueUser(CredentialDirectory.open(directory), name, Role.parseUserRole(role), keys, false);
   }
 
   @Command(
@@ -88,12 +98,18 @@ final class CertificatesCommand {
 
   private static void issueUser(CredentialDirectory credentials, String name, Role role)
       throws IOException {
+    issueUser(credentials, name, role, KeyPatterns.ALL, false);
+  }
+
+  private static void issueUser(
+      CredentialDirectory credentials, String name, Role role, KeyPatterns keys, boolean isBatch)
+      throws IOException {
     System.out.println(
         "user "
             + name
             + " ("
             + role.getLabel()
             + "): --tls-dir "
-            + credentials.addUser(name, role));
+            + credentials.addUser(name, role, keys, isBatch));
   }
 }

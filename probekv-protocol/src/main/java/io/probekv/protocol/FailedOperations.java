@@ -64,8 +64,9 @@ public final class FailedOperations {
   }
 
   private static boolean isSameCondition(Operation first, Operation second) {
-    return first instanceof Condition.Equals left && second instanceof Condition.Equals right
-        ? left.key().equals(right.key()) && Arrays.equals(left.value(), right.value())
-        : first instanceof Condition && first.equals(second);
+    if (first instanceof Condition.Equals left && second instanceof Condition.Equals right) {
+      return left.key().equals(right.key()) && Arrays.equals(left.value(), right.value());
+    }
+    return first instanceof Condition && first.equals(second);
   }
 }

@@ -21,8 +21,16 @@ public final class SlotCursor {
       throw new IllegalArgumentException(
           "slots " + firstSlot + " up to " + endSlot + " are not a range within " + Key.SLOT_COUNT);
     }
-    return addLimit(
-        new byte[] {UNLIMITED_MARKER, (byte) (firstSlot >> 8), (byte) firstSlot}, endSlot);
+    return addLimit(ofPosition(firstSlot, new byte[0]), endSlot);
+  }
+
+  /** Returns the unlimited cursor at {@code keyBytes} in {@code slot}. */
+  public static byte[] ofPosition(int slot, byte[] keyBytes) {
+    return ByteBuffer.allocate(HEADER_BYTES + keyBytes.length)
+        .put(UNLIMITED_MARKER)
+        .putChar((char) slot)
+        .put(keyBytes)
+        .array();
   }
 
   public static boolean isLimited(byte[] cursor) {

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates each request of one client connection, and starts its operation. */
 public final class ClientSession extends Session {
+  private static final Reply.Failure ROLLED_BACK =
+      Reply.Failure.of(ErrorCode.ERR, "the transaction was rolled back");
+
   /** Answers a direct lock request from the shards of this loop. */
   private final BiConsumer<TxnRequest.TryLock, Consumer<Reply>> localShards;
 
@@ -95,18 +98,23 @@ public final class ClientSession extends Session {
               ping.requestsWallClock() ? sampleWallClock() : null,
               context.loop().getEpochId()));
     } else {
-      rollBack((TxnRequest.Rollback) request);
+      abortTransaction(request, ROLLED_BACK);
       sendReply(requestId, CoordinatorOperation.OK);
     }
   }
 
-  private void rollBack(TxnRequest.Rollback rollback) {
-    Transaction transaction = findTransaction(rollback.handle());
-    if (transaction != null) {
-      if (!transaction.isCommitting()) {
-        DirectGrants.adoptGrants(transaction, rollback.grants());
+  /**
+   * Ends the transaction of a read, commit or rollback with {@code cause}, instead of running it.
+   */
+  public void abortTransaction(TxnRequest request, Reply.Failure cause) {
+    if (request instanceof TxnRequest.GrantCarrier carrier) {
+      Transaction transaction = findTransaction(carrier.handle());
+      if (transaction != null) {
+        if (!transaction.isCommitting()) {
+          DirectGrants.adoptGrants(transaction, carrier.grants());
+        }
+        transaction.abort(cause.withAge(transaction.getAge()));
       }
-      transaction.abort(ErrorCode.ERR, "the transaction was rolled back");
     }
   }
 

@@ -141,7 +141,8 @@ final class RequestChecks {
     byte[] cursor = SlotCursor.removeLimit(scan.cursor());
     if (cursor.length > 0
         && (cursor.length < StoreKeys.DATA_HEADER_BYTES
-            || cursor.length > StoreKeys.DATA_HEADER_BYTES + Limits.MAX_KEY_BYTES
+            || // The position after a key is one byte longer than the key.
+            cursor.length > StoreKeys.DATA_HEADER_BYTES + Limits.MAX_KEY_BYTES + 1
             || cursor[0] != StoreKeys.DATA_PREFIX
             || SlotCursor.getSlot(cursor) >= SlotCursor.getEndSlot(scan.cursor())
             || (scan.prefix().hasHashTag()

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public sealed interface TxnRequest extends Request {
   /** A request that may report direct grants, which become locks of its attempt first. */
   sealed interface GrantCarrier extends TxnRequest {
+    long handle();
+
     List<DirectGrant> grants();
 
     GrantCarrier withGrants(List<DirectGrant> newGrants);

@@ -1,5 +1,8 @@
 package io.probekv.resp.attempt;
 
+import io.probekv.core.auth.AccessGuard;
+import io.probekv.core.auth.Grant;
+import io.probekv.core.auth.KeyPatterns;
 import io.probekv.core.auth.Role;
 import io.probekv.core.txn.lifecycle.ClientQuota;
 
@@ -8,9 +11,32 @@ import io.probekv.core.txn.lifecycle.ClientQuota;
  *
  * @param name set by {@code CLIENT SETNAME}; the default label of transactions
  */
-public record ClientIdentity(
-    String user, Role role, String name, String address, ClientQuota quota) {
+public record ClientIdentity(AccessGuard guard, String name, ClientQuota quota) {
   public ClientIdentity withName(String label) {
-    return new ClientIdentity(user, role, label, address, quota);
+    return label.equals(name) ? this : new ClientIdentity(guard, label, quota);
+  }
+
+  public Role role() {
+    return guard.getGrant().role();
+  }
+
+  public KeyPatterns keys() {
+    return guard.getGrant().keys();
+  }
+
+  public String address() {
+    return guard.getAddress();
+  }
+
+  /** Returns the name to which its tokens belong. */
+  public String principal() {
+    return guard.getPrincipal();
+  }
+
+  /** Returns whether its writes may run with the keys and the priority of {@code other}. */
+  public boolean maySharePermissions(ClientIdentity other) {
+    Grant grant = guard.getGrant();
+    Grant otherGrant = other.guard.getGrant();
+    return !(grant.isRestricted() || otherGrant.isRestricted()) || grant.equals(otherGrant);
   }
 }

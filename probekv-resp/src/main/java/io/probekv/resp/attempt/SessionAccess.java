@@ -1,5 +1,6 @@
 package io.probekv.resp.attempt;
 
+import io.probekv.core.auth.ReplyFilter;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.txn.ClientSession;
 import io.probekv.core.txn.Coordinator;
@@ -14,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one attempt in a {@link ClientSession} of its own, subject to its client's role. */
+/** Runs one attempt in a {@link ClientSession} of its own, subject to its client's permissions. */
 public final class SessionAccess implements CoordinatorAccess {
   /** {@code coordinatorSupplier} returns null until the server is a member of a cluster. */
   public record SessionFactory(Loop loop, Supplier<@Nullable Coordinator> coordinatorSupplier)
@@ -54,16 +55,20 @@ public final class SessionAccess implements CoordinatorAccess {
   private final Loop loop;
   private final ClientIdentity client;
   private final @Nullable ClientSession session;
+  private final @Nullable ReplyFilter replyFilter;
   private @Nullable Consumer<Reply> pendingCallback;
 
   private SessionAccess(Loop loop, @Nullable Coordinator coordinator, ClientIdentity client) {
     this.loop = loop;
     this.client = client;
+    replyFilter =
+        client.keys().isLimited() ? client.guard().createReplyFilter(this::continueScan) : null;
     this.session =
         coordinator == null
             ? null
             : coordinator.openSession(
-                this::handleReply, new ClientOrigin(client.user(), client.address()));
+                this::handleReply,
+                new ClientOrigin(client.guard().getGrant().user(), client.address()));
     if (session != null) {
       session.setQuota(client.quota());
     }
@@ -72,8 +77,13 @@ public final class SessionAccess implements CoordinatorAccess {
   @Override
   public void sendRequest(TxnRequest request, Consumer<Reply> callback) {
     pendingCallback = callback;
-    String denial = client.role().checkRequest(request);
+    String denial = client.guard().checkRequest(request);
+    if (replyFilter != null) {
+      replyFilter.recordRequest(AWAITED_REQUEST_ID, request);
+    }
     if (denial != null) {
+      // Any other failure has ended the attempt too.
+      sendRollback();
       handleReply(AWAITED_REQUEST_ID, Reply.Failure.of(ErrorCode.ERR, denial));
     } else if (session == null) {
       handleReply(AWAITED_REQUEST_ID, Coordinator.NOT_STARTED);
@@ -137,8 +147,13 @@ public final class SessionAccess implements CoordinatorAccess {
     return session != null && session.hasBlockedOthers(HANDLE);
   }
 
-  private void handleReply(long requestId, Reply reply) {
-    if (requestId == AWAITED_REQUEST_ID) {
+  private void continueScan(long requestId, TxnRequest request) {
+    loop.runAtTurnEnd(() -> Objects.requireNonNull(session).handleRequest(requestId, request));
+  }
+
+  private void handleReply(long requestId, Reply unfiltered) {
+    Reply reply = replyFilter == null ? unfiltered : replyFilter.filterReply(requestId, unfiltered);
+    if (requestId == AWAITED_REQUEST_ID && reply != null) {
       Consumer<Reply> callback = Objects.requireNonNull(pendingCallback);
       pendingCallback = null;
       // Deferred, because the callback sends the next request and the coordinator is not reentrant.

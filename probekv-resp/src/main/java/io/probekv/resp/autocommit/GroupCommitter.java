@@ -175,11 +175,16 @@ public final class GroupCommitter {
     for (Key key : attempt.exclusiveKeys) {
       Group running = groupsByKey.get(key);
       if (running != null) {
-        predecessorSelector.apply(running).addToSuccessor(attempt);
+        Group predecessor = predecessorSelector.apply(running);
+        if (attempt.client.maySharePermissions(predecessor.client)) {
+          predecessor.addToSuccessor(attempt);
+        } else {
+          runAlone(attempt);
+        }
         return;
       }
     }
-    Group group = new Group(groupsByKey);
+    Group group = new Group(groupsByKey, attempt.client);
     group.addMember(attempt);
     group.start();
   }
@@ -189,12 +194,17 @@ public final class GroupCommitter {
    */
   private final class Group {
     private final Map<Key, Group> groupsByKey;
+
+    /** All members, and those of its successors, may share permissions with it. */
+    private final ClientIdentity client;
+
     private final List<AutocommitAttempt> members = new ArrayList<>(1);
     private @Nullable Group successor;
     private int keyCount;
     private long sizeBytes;
 
-    Group(Map<Key, Group> groupsByKey) {
+    Group(Map<Key, Group> groupsByKey, ClientIdentity client) {
+      this.client = client;
       this.groupsByKey = groupsByKey;
     }
 
@@ -209,7 +219,7 @@ public final class GroupCommitter {
         startSuccessor();
       }
       if (successor == null) {
-        Group created = new Group(groupsByKey);
+        Group created = new Group(groupsByKey, client);
         successor = created;
         loop.schedule(
             PREDECESSOR_TIMEOUT_MS,

@@ -2,6 +2,7 @@ package io.probekv.resp.command;
 
 import static io.probekv.resp.codec.RespValue.encodeText;
 
+import io.probekv.core.auth.AccessGuard;
 import io.probekv.core.auth.Grant;
 import io.probekv.core.auth.PasswordVerifier;
 import io.probekv.core.auth.Role;
@@ -36,7 +37,7 @@ public final class ConnectionCommands {
   private final String address;
   private final ClientQuota quota = new ClientQuota();
   private @Nullable ClientIdentity client;
-  private @Nullable Grant grant;
+
   private String clientName = "";
   private boolean resp3;
 
@@ -53,16 +54,15 @@ public final class ConnectionCommands {
 
   /** Returns the result of the latest successful authentication, or null. */
   public @Nullable Grant getGrant() {
-    return grant;
+    return client == null ? null : client.guard().getGrant();
   }
 
   public void setGrant(Grant granted) {
-    grant = granted;
-    setUser(granted.user(), granted.role());
+    client = new ClientIdentity(new AccessGuard(granted, address), clientName, quota);
   }
 
   public void setUser(String user, Role role) {
-    client = new ClientIdentity(user, role, clientName, address, quota);
+    setGrant(new Grant(user, role, ""));
   }
 
   public boolean isResp3() {
@@ -113,7 +113,7 @@ public final class ConnectionCommands {
   private void setClientName(String name) {
     clientName = name;
     if (client != null) {
-      setUser(client.user(), client.role());
+      client = client.withName(name);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.probekv.resp.scan;
 
 import io.probekv.core.storage.StoreKeys;
+import io.probekv.protocol.GlobPattern;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.ScanEntry;

@@ -178,7 +178,7 @@ final class JobRunner {
     if (!isClosed) {
       service
           .getTokenRouter()
-          .executeStep(connectionId, job.client().user(), job.token(), step, callback);
+          .executeStep(connectionId, job.client().principal(), job.token(), step, callback);
     }
   }
 
@@ -220,7 +220,11 @@ final class JobRunner {
     service
         .getTokenRouter()
         .executeStep(
-            connectionId, client.user(), Objects.requireNonNull(entry.token), rollback, callback);
+            connectionId,
+            client.principal(),
+            Objects.requireNonNull(entry.token),
+            rollback,
+            callback);
   }
 
   /** Returns whether an open transaction may have sent its latest command on this connection. */

@@ -1,5 +1,6 @@
 package io.probekv.resp.token;
 
+import io.probekv.core.auth.AccessGuard;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
@@ -31,6 +32,10 @@ public final class TokenTable {
               "the transaction was rolled back, because the connection of its latest command"
                   + " was lost"));
 
+  private static final TokenMessage.Step PATTERNS_ROLLBACK =
+      new TokenMessage.Rollback(
+          Reply.Failure.of(ErrorCode.ABORTED, "the user's key patterns have changed"));
+
   private final CoordinatorAccess.Factory attempts;
   private final Loop loop;
   private final Map<TxnToken, TokenTransaction> transactions = new LinkedHashMap<>();
@@ -57,7 +62,7 @@ public final class TokenTable {
         new TokenTransaction(
             () -> attempts.createAttempt(client),
             loop,
-            client.user(),
+            client.principal(),
             options,
             windowMs,
             outcome -> recordOutcome(token, outcome));
@@ -87,8 +92,15 @@ public final class TokenTable {
       transaction.submitStep(step, callback);
       return;
     }
+    if (transaction != null && AccessGuard.isSameUser(transaction.user, user)) {
+      // The transaction has the earlier key patterns. If it is committing, its outcome is the
+      // reply.
+      transaction.submitStep(
+          PATTERNS_ROLLBACK, ended -> executeStep(connectionId, user, token, step, callback));
+      return;
+    }
     TokenOutcome outcome = outcomes.findOutcome(token);
-    if (outcome != null && outcome.user().equals(user)) {
+    if (outcome != null && AccessGuard.isSameUser(outcome.user(), user)) {
       callback.accept(outcome.answerStep(step));
     } else if (transaction != null || outcome != null) {
       callback.accept(

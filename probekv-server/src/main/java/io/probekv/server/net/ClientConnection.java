@@ -4,8 +4,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
+import io.probekv.core.auth.AccessGuard;
 import io.probekv.core.auth.Grant;
-import io.probekv.core.auth.Role;
+import io.probekv.core.auth.ReplyFilter;
 import io.probekv.core.txn.ClientSession;
 import io.probekv.core.txn.Coordinator;
 import io.probekv.core.txn.lifecycle.ClientOrigin;
@@ -33,6 +34,7 @@ import io.probekv.transport.Addresses;
 import io.probekv.transport.FrameWriter;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,8 +76,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private final LoopContext context;
   private final Channel channel;
-  private final Role role;
-  private final String user;
+  private final AccessGuard guard;
+  private final @Nullable ReplyFilter replyFilter;
   private final long expectedClusterId;
   private final String transactionRefusal;
 
@@ -116,8 +118,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     this.isShared = isShared;
     this.context = context;
     this.channel = channel;
-    role = grant.role();
-    user = grant.user();
+    guard = new AccessGuard(grant, Addresses.formatAddress(channel.remoteAddress()));
+    replyFilter = guard.createReplyFilter(this::continueScan);
     context.getAuthenticator().trackGrants(channel, List.of(grant));
     this.expectedClusterId = expectedClusterId;
     transactionRefusal = ConnectionBudget.getTransactionRefusal(channel);
@@ -325,13 +327,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       sendReply(requestId, Reply.Failure.of(ErrorCode.UNAVAILABLE, transactionRefusal));
       return;
     }
-    String denial = role.checkRequest(request);
+    String denial = guard.checkRequest(request);
+    if (replyFilter != null) {
+      replyFilter.recordRequest(requestId, request);
+    }
     // The handshake could not check the cluster id if it arrived before the server had one.
     Reply.Failure clusterError = context.checkClusterId(expectedClusterId);
     if (clusterError != null) {
       refuseConnection(clusterError);
     } else if (denial != null) {
-      sendReply(requestId, Reply.Failure.of(ErrorCode.ERR, denial));
+      denyRequest(requestId, request, Reply.Failure.of(ErrorCode.ERR, denial));
     } else if (request instanceof TxnRequest txnRequest) {
       if (session == null) {
         session = openSession();
@@ -346,6 +351,20 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       context.handleAdminRequest(
           request, reply -> sendReply(requestId, isExcessPage(reply) ? PAGE_REFUSAL : reply));
     }
+  }
+
+  /** A client takes any failure for the end of its transaction, so the locks must go too. */
+  private void denyRequest(long requestId, Request request, Reply.Failure denial) {
+    if (session != null && request instanceof TxnRequest txnRequest) {
+      session.abortTransaction(txnRequest, denial);
+    }
+    sendReply(requestId, denial);
+  }
+
+  private void continueScan(long requestId, TxnRequest request) {
+    context
+        .getLoop()
+        .runAtTurnEnd(() -> Objects.requireNonNull(session).handleRequest(requestId, request));
   }
 
   /**
@@ -379,7 +398,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       String text = request.toString();
       LOG.info(
           "User {} at {} requests {}",
-          Printable.escapeText(user),
+          Printable.escapeText(guard.getGrant().user()),
           channel.remoteAddress(),
           Printable.escapeText(text.substring(0, Math.min(text.length(), MAX_LOGGED_LENGTH))));
     }
@@ -392,8 +411,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         : member
             .coordinator()
             .openSession(
-                this::sendReply,
-                new ClientOrigin(user, Addresses.formatAddress(channel.remoteAddress())));
+                this::sendReply, new ClientOrigin(guard.getGrant().user(), guard.getAddress()));
   }
 
   private void refuseInput(MalformedMessageException error) {
@@ -407,7 +425,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     ChannelErrors.closeWithWarning(channel, refusal.message());
   }
 
-  private void sendReply(long requestId, Reply reply) {
+  private void sendReply(long requestId, Reply unfiltered) {
+    Reply reply = replyFilter == null ? unfiltered : replyFilter.filterReply(requestId, unfiltered);
+    if (reply == null) {
+      return;
+    }
     int pauseMs = refusalPause.recordReply(requestId, reply);
     if (pauseMs > 0 && !isPaused) {
       pauseReading(pauseMs);

@@ -114,8 +114,8 @@ public final class Authenticator implements PasswordVerifier {
   }
 
   /**
-   * Closes {@code channel} when a user of {@code grants} is removed, or gets another role or
-   * password. It replaces the channel's earlier grants.
+   * Closes {@code channel} when a user of {@code grants} is removed, or its line changes. It
+   * replaces the channel's earlier grants.
    */
   public void trackGrants(Channel channel, Collection<Grant> grants) {
     if (watcher != null && grantsByChannel.put(channel, List.copyOf(grants)) == null) {

@@ -1,5 +1,6 @@
 package io.probekv.server.security;
 
+import io.probekv.core.auth.KeyPatterns;
 import io.probekv.core.auth.Role;
 import io.probekv.transport.PemFiles;
 import java.io.IOException;
@@ -64,6 +65,12 @@ public final class CredentialDirectory {
    * user's directory.
    */
   public Path addUser(String name, Role role) throws IOException {
+    return addUser(name, role, KeyPatterns.ALL, false);
+  }
+
+  /** Likewise, for a user with key patterns or batch priority. */
+  public Path addUser(String name, Role role, KeyPatterns keys, boolean isBatch)
+      throws IOException {
     if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")) {
       throw new IllegalArgumentException(
           "name '"
@@ -85,7 +92,8 @@ public final class CredentialDirectory {
     String content = UserFile.readContent(userFile);
     String previousUsers =
         content == null || content.isBlank() ? "" : content.stripTrailing() + "\n";
-    writePrivateFile(userFile, previousUsers + UserFile.formatLine(name, role, password));
+    writePrivateFile(
+        userFile, previousUsers + UserFile.formatLine(name, role, password, keys, isBatch));
     return directory;
   }
 

@@ -1,6 +1,7 @@
 package io.probekv.server.security;
 
 import io.probekv.core.auth.Grant;
+import io.probekv.core.auth.KeyPatterns;
 import io.probekv.core.auth.Role;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -11,19 +12,36 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The users of a cluster: one line of name, role and the password's SHA-256 digest each.
+ * The users of a cluster: one line of name, role and the password's SHA-256 digest each, and then
+ * its attributes.
  *
  * <p>Passwords are 192 random bits, so a fast digest suffices and {@code AUTH} cannot stall a loop.
  */
 final class UserFile {
   static final String NAME = "users.txt";
 
-  private record User(Role role, byte[] passwordDigest) {}
+  /**
+   * Starts a line with attributes. Release 1.1.0 takes it for a comment and refuses the user.
+   * Without it, that release would refuse the file, and keep the user's earlier rights.
+   */
+  private static final String ATTRIBUTES_MARKER = "#since-1.2";
+
+  /** A pattern may contain '#', so a comment after attributes needs a space before it. */
+  private static final Pattern USER_LINE =
+      Pattern.compile(
+          "([^ #]+) ([^ #]+) (\\p{XDigit}{64})(?:#.*|((?: [^ #][^ ]*)*+)(?: #.*)?)",
+          Pattern.DOTALL);
+
+  private record User(Grant grant, byte[] passwordDigest) {}
 
   private final Map<String, User> usersByName = new HashMap<>();
 
@@ -44,7 +62,7 @@ final class UserFile {
     for (int index = 0; index < lines.size(); index++) {
       try {
         users.parseLine(
-            lines.get(index).replaceAll("^\\uFEFF|#.*", "").replaceAll("\\h+", " ").strip());
+            lines.get(index).replaceAll("^\\uFEFF", "").replaceAll("\\h+", " ").strip());
       } catch (IllegalArgumentException e) {
         throw new IOException(file + " line " + (index + 1) + ": " + e.getMessage(), e);
       }
@@ -53,12 +71,24 @@ final class UserFile {
   }
 
   static String formatLine(String name, Role role, String password) {
-    return name
-        + " "
-        + role.getLabel()
-        + " "
-        + HexFormat.of().formatHex(computeDigest(password.getBytes(StandardCharsets.UTF_8)))
+    return formatLine(name, role, password, KeyPatterns.ALL, false);
+  }
+
+  static String formatLine(
+      String name, Role role, String password, KeyPatterns keys, boolean isBatch) {
+    String digest =
+        HexFormat.of().formatHex(computeDigest(password.getBytes(StandardCharsets.UTF_8)));
+    Grant grant = new Grant(name, role, digest, keys, isBatch);
+    return (grant.isRestricted() ? ATTRIBUTES_MARKER + " " : "")
+        + String.join(" ", name, role.getLabel(), digest)
+        + formatAttributes(grant)
         + "\n";
+  }
+
+  /** Returns each attribute of {@code grant} after a space. */
+  static String formatAttributes(Grant grant) {
+    return (grant.keys().isLimited() ? " keys=" + grant.keys() : "")
+        + (grant.isBatch() ? " priority=batch" : "");
   }
 
   boolean isEmpty() {
@@ -67,15 +97,13 @@ final class UserFile {
 
   @Nullable Role findRole(String name) {
     User user = usersByName.get(name);
-    return user == null ? null : user.role();
+    return user == null ? null : user.grant().role();
   }
 
   /** Returns the entry of user {@code name}, or null. */
   @Nullable Grant findGrant(String name) {
     User user = usersByName.get(name);
-    return user == null
-        ? null
-        : new Grant(name, user.role(), HexFormat.of().formatHex(user.passwordDigest()));
+    return user == null ? null : user.grant();
   }
 
   /** Returns whether {@code text} is the password of any user. */
@@ -91,7 +119,7 @@ final class UserFile {
     byte[] digest = computeDigest(password);
     User user = usersByName.get(name);
     return user != null && MessageDigest.isEqual(digest, user.passwordDigest())
-        ? user.role()
+        ? user.grant().role()
         : null;
   }
 
@@ -101,19 +129,47 @@ final class UserFile {
   }
 
   private void parseLine(String line) {
-    if (line.isEmpty()) {
+    boolean isMarked = line.toLowerCase(Locale.ROOT).startsWith(ATTRIBUTES_MARKER);
+    if (!isMarked && (line.isEmpty() || line.startsWith("#"))) {
       return;
     }
-    String[] fields = line.split(" ", -1);
-    if (fields.length != 3 || !fields[2].matches("\\p{XDigit}{64}")) {
+    Matcher fields =
+        USER_LINE.matcher(isMarked ? line.substring(ATTRIBUTES_MARKER.length()).strip() : line);
+    if (!fields.matches()) {
       throw new IllegalArgumentException(
           "expected UTF-8 text with a name, a role and 64 hexadecimal digits, separated by spaces");
     }
-    if (usersByName.put(
-            fields[0], new User(Role.parseUserRole(fields[1]), HexFormat.of().parseHex(fields[2])))
-        != null) {
-      throw new IllegalArgumentException("user '" + fields[0] + "' appears twice");
+    String name = fields.group(1);
+    Map<String, String> attributes =
+        parseAttributes(Objects.requireNonNullElse(fields.group(4), ""));
+    String keys = attributes.get("keys");
+    Grant grant =
+        new Grant(
+            name,
+            Role.parseUserRole(fields.group(2)),
+            fields.group(3).toLowerCase(Locale.ROOT),
+            keys == null ? KeyPatterns.ALL : KeyPatterns.parseList(keys),
+            Grant.isBatchPriority(attributes.getOrDefault("priority", "normal")));
+    if (usersByName.put(name, new User(grant, HexFormat.of().parseHex(fields.group(3)))) != null) {
+      throw new IllegalArgumentException("user '" + name + "' appears twice");
     }
+  }
+
+  private static Map<String, String> parseAttributes(String text) {
+    Map<String, String> valuesByName = new HashMap<>();
+    for (String field : text.replaceAll(" ?, ?", ",").split(" ", -1)) {
+      String[] parts = field.split("=", 2);
+      String name = parts[0].toLowerCase(Locale.ROOT);
+      // The field is not quoted, because it may be a password.
+      if (!field.isEmpty()
+          && (parts.length < 2
+              || !Set.of("keys", "priority").contains(name)
+              || valuesByName.put(name, parts[1]) != null)) {
+        throw new IllegalArgumentException(
+            "expected only keys=PATTERN,... and priority=batch after the digest, each once and without spaces");
+      }
+    }
+    return valuesByName;
   }
 
   private static byte[] computeDigest(byte[] password) {

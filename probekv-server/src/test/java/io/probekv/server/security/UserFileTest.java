@@ -3,6 +3,8 @@ package io.probekv.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.probekv.core.auth.Grant;
+import io.probekv.core.auth.KeyPatterns;
 import io.probekv.core.auth.Role;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -10,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class UserFileTest {
   private static final String LINE = UserFile.formatLine("ann", Role.READ_WRITE, "secret");
@@ -46,5 +50,34 @@ final class UserFileTest {
         .hasMessageContaining("line 1");
     assertThat(parseText("\u00A0" + LINE.replace("\n", "\u00A0\n\u00A0\n")).findRole("ann"))
         .isEqualTo(Role.READ_WRITE);
+  }
+
+  @Test
+  void limitedUserIsACommentForRelease1() throws IOException {
+    KeyPatterns keys = KeyPatterns.parseList("*#x,{*}:b=*");
+    String line = UserFile.formatLine("bob", Role.READ_ONLY, "secret", keys, true);
+
+    assertThat(line).startsWith("#");
+    assertThat(parseText(line.replace(",", ", ").replace("\n", " # team\r\n")).findGrant("bob"))
+        .returns(keys, Grant::keys)
+        .returns(true, Grant::isBatch);
+    assertThat(parseText("# " + line).findGrant("bob")).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "keys=",
+        "keys=a,",
+        "key=a",
+        "keys=a b",
+        "keys=a keys=b",
+        "keys='a*'",
+        "keys=[a,b]",
+        "priority=low"
+      })
+  void invalidAttributeRefusesTheFile(String attributes) {
+    assertThatThrownBy(() -> parseText(LINE.replace("\n", " " + attributes)))
+        .hasMessageContaining("line 1");
   }
 }

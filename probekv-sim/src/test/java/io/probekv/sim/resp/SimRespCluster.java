@@ -1,5 +1,6 @@
 package io.probekv.sim.resp;
 
+import io.probekv.core.auth.Grant;
 import io.probekv.core.auth.PasswordVerifier;
 import io.probekv.core.auth.Role;
 import io.probekv.core.node.Node;
@@ -64,7 +65,11 @@ final class SimRespCluster {
   }
 
   Client connect(int serverId, int loopIndex, Role role) {
-    Client client = new Client(cluster.getServer(serverId).getProcess(), loopIndex, role);
+    return connect(serverId, loopIndex, new Grant("default", role, ""));
+  }
+
+  Client connect(int serverId, int loopIndex, Grant grant) {
+    Client client = new Client(cluster.getServer(serverId).getProcess(), loopIndex, grant);
     clients.add(client);
     return client;
   }
@@ -182,14 +187,14 @@ final class SimRespCluster {
     private final ArrayDeque<String> unreadCommands = new ArrayDeque<>();
     private boolean closed;
 
-    private Client(SimProcess process, int loopIndex, Role role) {
+    private Client(SimProcess process, int loopIndex, Grant grant) {
       this.process = process;
       loop = process.getLoop(loopIndex);
       service = servicesByServerId.get(process.getServerId()).get(loopIndex);
       long connectionId = simulator.getRandom().nextLong();
       ConnectionCommands commands =
           new ConnectionCommands(PasswordVerifier.ACCEPT_ALL, connectionId, "");
-      commands.setUser("default", role);
+      commands.setGrant(grant);
       scheduler = new JobScheduler(service, connectionId, this);
       interpreter = new CommandInterpreter(commands, service.getAgeClock(), scheduler);
       closed = !process.isRunning();

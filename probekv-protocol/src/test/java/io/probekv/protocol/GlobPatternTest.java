@@ -1,4 +1,4 @@
-package io.probekv.resp.scan;
+package io.probekv.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,16 +1,15 @@
-package io.probekv.resp.scan;
+package io.probekv.protocol;
 
-import io.probekv.protocol.Limits;
-import io.probekv.protocol.RequestException;
 import java.util.Arrays;
 import java.util.BitSet;
 
 /**
- * A pattern of {@code SCAN MATCH} on bytes: {@code *}, {@code ?}, classes such as {@code [^a-c]},
- * and {@code \} before a literal byte. A match takes one step for each byte of the key: it keeps
- * one bit for each element after the literal prefix, set if the key so far can end there.
+ * A pattern of {@code SCAN MATCH} or of a user's keys, on bytes: {@code *}, {@code ?}, classes such
+ * as {@code [^a-c]}, and {@code \} before a literal byte. A match takes one step for each byte of
+ * the key: it keeps one bit for each element after the literal prefix, set if the key so far can
+ * end there.
  */
-final class GlobPattern {
+public final class GlobPattern {
   /** The most bytes after the literal prefix, so that two longs have a bit for each element. */
   static final int MAX_BYTES_AFTER_PREFIX = 2 * Long.SIZE;
 
@@ -27,7 +26,7 @@ final class GlobPattern {
   private int elementCount;
 
   /** Throws {@code ERR} if more than {@link #MAX_BYTES_AFTER_PREFIX} follow the literal prefix. */
-  GlobPattern(byte[] pattern) {
+  public GlobPattern(byte[] pattern) {
     this.pattern = pattern;
     int length = 0;
     while (length < pattern.length && "*?[\\".indexOf(pattern[length]) < 0) {
@@ -46,23 +45,28 @@ final class GlobPattern {
   }
 
   /** Returns the bytes before the first special one, with which every match starts. */
-  byte[] getLiteralPrefix() {
+  public byte[] getLiteralPrefix() {
     return Arrays.copyOf(pattern, prefixLength);
   }
 
-  boolean matches(byte[] key) {
-    if (key.length < prefixLength
-        || !Arrays.equals(key, 0, prefixLength, pattern, 0, prefixLength)) {
+  public boolean matches(byte[] key) {
+    return matches(key, 0, key.length);
+  }
+
+  public boolean matches(byte[] buffer, int offset, int length) {
+    int startIndex = offset + prefixLength;
+    if (length < prefixLength
+        || !Arrays.equals(buffer, offset, startIndex, pattern, 0, prefixLength)) {
       return false;
     }
     if (elementCount == 0) {
-      return hasLeadingStar || key.length == prefixLength;
+      return hasLeadingStar || length == prefixLength;
     }
     long low = 0;
     long high = 0;
-    for (int index = prefixLength; index < key.length; index++) {
-      int wordIndex = 2 * Byte.toUnsignedInt(key[index]);
-      long start = hasLeadingStar || index == prefixLength ? 1 : 0;
+    for (int index = startIndex; index < offset + length; index++) {
+      int wordIndex = 2 * Byte.toUnsignedInt(buffer[index]);
+      long start = hasLeadingStar || index == startIndex ? 1 : 0;
       high =
           ((high << 1 | low >>> (Long.SIZE - 1)) & elementsByByte[wordIndex + 1])
               | (high & elementsBeforeStar[1]);

@@ -1,0 +1,34 @@
+# Key patterns are checked at the edge, and a scan's cursor is rebuilt there
+
+**Problem.** A model tester's user `refunds` read a card number and overwrote a balance: roles applied to all keys.
+
+**Decision.** Each connection has an `AccessGuard`. It replaces the two calls of `Role.checkRequest`, and sees every request before a coordinator does: on the main
+port, and in `SessionAccess` for RESP, whose commands all become such requests. `KeyChecks` lists the allowed request types and `ReplyFilter` the allowed reply
+types. Anything else is denied, so a new request is closed to limited users until somebody lists it. A user without patterns pays two null checks. No
+peer message changes, so the cost is the same at 1,000 servers.
+
+## Scans
+
+| Option | Assessment |
+|---|---|
+| Allow only a prefix that lies inside a pattern | Simple. But `{*}:refund:*`, the usual layout, contains no prefix, so its team could not back up or reconcile. |
+| Filter the entries of each page | Leaks: the cursor is the next key, in plain bytes. |
+| Also encrypt the cursor | Needs a key that all servers share and that survives `renew-server`. With `FROM`, `TO` and `COUNT 1`, whether a page has a cursor still lets a user find other keys by bisection. |
+| Send the patterns to the shard | Least work, but every page carries them, and a shard of 1.1.0 would ignore them. |
+| Read on at the edge until the page ends at the user's own key or between slots | Kept (`FilteredScan`). Within a slot the reply depends only on the user's keys. Time and the slots that have keys remain visible. |
+
+## Three ways around the check that the first design missed
+
+- **Grouped RESP writes** run with the permissions of the group's first member. A limited user now shares a group only with itself.
+- **A token** runs at its owner with the permissions of its `TXN.BEGIN`, and works on any connection. Closing the user's connections is not enough, since a new one
+  can adopt the token first. The name to which a token belongs now includes a checksum of the patterns. On a difference the owner rolls back and then answers from the outcome:
+  a plain "permission denied" would be a false answer to a resent commit.
+- **A denied commit** of the Java client left its locks until the idle timeout, because the client takes any failure for the transaction's end. A denial now aborts.
+
+## Release 1.1.0
+
+It refuses a `users.txt` with a fourth field, and then *keeps the previous users*. A user who had just been limited would keep all keys there, and no
+revocation would arrive. A second file would be ignored safely, but operators revoke by deleting a line in the one file. So a line with attributes starts with
+`#since-1.2`, which 1.1.0 takes for a comment.
+
+A `#` used to start a comment anywhere. That would have cut the pattern `*#private` to `*`, so after the digest's attributes it needs a space before it.

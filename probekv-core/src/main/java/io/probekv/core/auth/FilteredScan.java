@@ -1,0 +1,93 @@
+package io.probekv.core.auth;
+
+import io.probekv.protocol.Key;
+import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.SlotCursor;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One page of a scan by a user with key patterns.
+ *
+ * <p>A cursor contains a key, and whether a page has one shows whether keys follow. So the page is
+ * assembled from as many unfiltered ones as it takes to end at a key of the user or between slots.
+ */
+final class FilteredScan {
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+
+  /** The least limit of a further page, which may have to pass many keys of other users. */
+  private static final int MIN_CONTINUATION_KEYS = 1000;
+
+  private final KeyPatterns keys;
+  private final TxnRequest.Scan scan;
+  private final TxnRequest.@Nullable LongScan longScan;
+  private final List<ScanEntry> entries = new ArrayList<>();
+  private long entryBytes;
+
+  FilteredScan(KeyPatterns keys, TxnRequest.Scan scan, TxnRequest.@Nullable LongScan longScan) {
+    this.keys = keys;
+    this.scan = scan;
+    this.longScan = longScan;
+  }
+
+  /** Returns the user's page, or null if it needs the reply to {@link #createContinuation}. */
+  TxnReply.@Nullable Page addPage(TxnReply.Page page) {
+    for (ScanEntry entry : page.entries()) {
+      if (keys.allows(entry.key())) {
+        entries.add(entry);
+        entryBytes += entry.key().getBytes().length + entry.value().length;
+        if (entries.size() >= scan.limit() || entryBytes >= MAX_PAGE_BYTES) {
+          return createPage(page, createCursorAfter(entry.key()));
+        }
+      }
+    }
+    if (page.nextCursor() == null) {
+      return createPage(page, null);
+    }
+    int nextSlot = SlotCursor.getSlot(page.nextCursor());
+    if (nextSlot == scan.getFirstSlot()) {
+      return null;
+    }
+    Key lastKey = entries.isEmpty() ? null : entries.get(entries.size() - 1).key();
+    return createPage(
+        page,
+        lastKey != null && lastKey.getSlot() == nextSlot
+            ? createCursorAfter(lastKey)
+            : SlotCursor.ofPosition(nextSlot, scan.prefix().getBytes()));
+  }
+
+  TxnRequest createContinuation(TxnReply.Page page) {
+    TxnRequest.Scan next =
+        new TxnRequest.Scan(
+            scan.handle(),
+            null,
+            scan.prefix(),
+            Objects.requireNonNull(page.nextCursor()),
+            Math.max(scan.limit(), MIN_CONTINUATION_KEYS),
+            scan.bounds());
+    return longScan == null ? next : new TxnRequest.LongScan(next, 0, longScan.leaseId());
+  }
+
+  private byte @Nullable [] createCursorAfter(Key key) {
+    byte[] bytes = key.getBytes();
+    if (!scan.bounds().isReverse()) {
+      return SlotCursor.ofPosition(key.getSlot(), Arrays.copyOf(bytes, bytes.length + 1));
+    }
+    // In reverse, a cursor is exclusive, and that of the prefix starts the scan.
+    return key.equals(scan.prefix()) ? null : SlotCursor.ofPosition(key.getSlot(), bytes);
+  }
+
+  private TxnReply.Page createPage(TxnReply.Page lastPage, byte @Nullable [] cursor) {
+    return new TxnReply.Page(
+        entries,
+        cursor != null && SlotCursor.isLimited(scan.cursor())
+            ? SlotCursor.addLimit(cursor, scan.getEndSlot())
+            : cursor,
+        lastPage.snapshotTimestamp());
+  }
+}

@@ -1,0 +1,110 @@
+package io.probekv.core.auth;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.protocol.ContentionReport;
+import io.probekv.protocol.DeadlockCycle;
+import io.probekv.protocol.DeadlockReport;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockMode;
+import io.probekv.protocol.LockReport;
+import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.TransactionReport;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.client.AttemptIdentity;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.DirectGrant;
+import io.probekv.protocol.client.InspectReply;
+import io.probekv.protocol.client.InspectRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.Request;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.feed.FeedRequest;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class AccessGuardTest {
+  private static final Key OWN = Key.of("own");
+  private static final Key SECRET = Key.of("secret");
+  private static final TxnId TXN_ID = new TxnId(1, 0, 1, 1);
+
+  private final AccessGuard guard =
+      new AccessGuard(
+          new Grant("refunds", Role.ADMIN, "", KeyPatterns.parseList("own*"), false), "");
+  private final ReplyFilter filter = guard.createReplyFilter((requestId, request) -> {});
+
+  @Test
+  void directLocksAndTheirGrantsAreChecked() {
+    Function<Key, List<Request>> createRequests =
+        key ->
+            List.of(
+                new TxnRequest.TryLock(
+                    1, AttemptIdentity.of(TXN_ID, 1, false), "", 1, true, List.of(OWN, key)),
+                new TxnRequest.Read(
+                    1,
+                    null,
+                    true,
+                    List.of(OWN),
+                    List.of(new DirectGrant(1, 1, true, List.of(key)))));
+
+    assertThat(createRequests.apply(OWN)).map(guard::checkRequest).containsOnlyNulls();
+    assertThat(createRequests.apply(SECRET))
+        .map(guard::checkRequest)
+        .allMatch(denial -> denial.contains("key secret"));
+  }
+
+  @Test
+  void unlistedRequestsAndRepliesAreDenied() {
+    assertThat(
+            List.of(
+                new InspectRequest.GetStatus(),
+                new InspectRequest.Kill(TXN_ID),
+                new ClusterRequest.Split(1),
+                new TxnRequest.RaiseTime(1),
+                new ClusterRequest.Feed(0, new FeedRequest.SetRetention(0, true))))
+        .map(guard::checkRequest)
+        .allMatch(denial -> denial.startsWith("permission denied"));
+    assertThat(
+            filter.filterReply(
+                1, new TxnReply.Page(List.of(new ScanEntry(SECRET, new byte[0], 0)), null, 1)))
+        .isInstanceOf(Reply.Failure.class);
+  }
+
+  @Test
+  void reportsOmitOtherKeys() {
+    List<Key> keys = List.of(OWN, SECRET);
+    DeadlockCycle cycle =
+        new DeadlockCycle(
+            keys.stream()
+                .map(
+                    key ->
+                        new DeadlockCycle.Member(TXN_ID, "", key, LockMode.SHARED, LockMode.ADD, 1))
+                .toList());
+
+    assertThat(
+            List.of(
+                new InspectReply.Locks(
+                    keys.stream()
+                        .map(key -> new LockReport(1, key, 0, 0, List.of(), List.of()))
+                        .toList()),
+                new InspectReply.Contention(
+                    keys.stream()
+                        .map(key -> new ContentionReport(key, 1, 1, 1, 1, 1, 1, List.of()))
+                        .toList()),
+                new InspectReply.Transactions(
+                    keys.stream()
+                        .map(
+                            key ->
+                                new TransactionReport(
+                                    TXN_ID, 1, "", "", "", false, 1, List.of(key)))
+                        .toList()),
+                new InspectReply.Deadlocks(List.of(new DeadlockReport(1, 1, cycle)))))
+        .allSatisfy(
+            report ->
+                assertThat(filter.filterReply(1, report).toString())
+                    .contains("own")
+                    .doesNotContain("secret"));
+  }
+}

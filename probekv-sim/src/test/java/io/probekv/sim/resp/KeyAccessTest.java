@@ -1,0 +1,202 @@
+package io.probekv.sim.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.probekv.core.auth.Grant;
+import io.probekv.core.auth.KeyPatterns;
+import io.probekv.core.auth.Role;
+import io.probekv.protocol.Utf8;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A user with key patterns neither uses nor learns of other keys. */
+class KeyAccessTest {
+  private static final String DENIED = "-ERR permission denied";
+
+  private final SimRespCluster resp = new SimRespCluster(1);
+  private final SimRespCluster.Client owner = resp.connect(1, 0);
+  private final SimRespCluster.Client limited = connect(1, "own*,{*}:own:*");
+
+  private SimRespCluster.Client connect(int serverId, String patterns) {
+    return resp.connect(
+        serverId,
+        0,
+        new Grant("refunds", Role.READ_WRITE, "", KeyPatterns.parseList(patterns), false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GET secret",
+        "MGET own secret",
+        "EXISTS secret",
+        "TTL secret",
+        "SET secret 2",
+        "MSET own 2 secret 2",
+        "DEL secret",
+        "INCR secret",
+        "ADD secret 1",
+        "EXPIRE secret 1",
+        "TXN.OUTCOME secret",
+        "TXN.EXEC secret2 SET own 2",
+        "TXN.EXEC own:id SET own 2 SET secret 2",
+        "TXN.EXEC own:id IFEQ secret 1 SET own 2",
+        "TXN.BEGIN GETFORUPDATE own secret",
+        "TXN.BEGIN READONLY GET secret",
+        "TXN.BEGIN IDEMPOTENCY secret2"
+      })
+  void commandOnAnotherKeyIsDeniedWhole(String command) {
+    owner.runCommand("MSET own 1 secret 1");
+
+    assertThat(limited.runCommand(command)).startsWith(DENIED);
+    assertThat(owner.runCommand("MGET own secret secret2 own:id")).isEqualTo("[1, 1, nil, nil]");
+    assertThat(limited.runCommand("INCR own")).isEqualTo(":2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TXN.GET %s secret",
+        "TXN.COMMIT %s SET secret 1",
+        "TXN.COMMIT %s IFABSENT secret"
+      })
+  void denialThroughAnotherServerEndsTheTransaction(String step) {
+    String token = limited.beginTransaction("IDEMPOTENCY own:id GETFORUPDATE own");
+
+    assertThat(connect(2, "own*,{*}:own:*").runCommand(step.formatted(token))).startsWith(DENIED);
+    assertThat(owner.runCommand("MSET own 1 own:id 1")).isEqualTo("+OK");
+  }
+
+  @Test
+  void deniedWriteJoinsNoGroupOfAnotherUser() {
+    var first = owner.sendCommand("SET secret 1");
+    var second = resp.connect(1, 0).sendCommand("SET secret 2");
+    var denied = limited.sendCommand("SET secret 3");
+
+    assertThat(List.of(first, second)).map(resp::awaitReply).containsOnly("+OK");
+    assertThat(resp.awaitReply(denied)).startsWith(DENIED);
+    assertThat(limited.sendPipeline("SET own1 1", "SET secret 3", "SET own2 1"))
+        .map(reply -> resp.awaitReply(reply).substring(0, 3))
+        .containsExactly("+OK", "-ER", "+OK");
+    assertThat(owner.runCommand("GET secret")).isEqualTo("2");
+  }
+
+  @Test
+  void tokenEndsWithItsPatternsAndKeepsItsOutcome() {
+    SimRespCluster.Client earlier = connect(2, "*");
+    String commit = "TXN.COMMIT " + earlier.beginTransaction("") + " SET secret 1";
+    earlier.runCommand(commit);
+    String openToken = earlier.beginTransaction("");
+
+    assertThat(limited.runCommand("TXN.GET " + openToken + " secret")).startsWith("-ABORTED");
+    assertThat(limited.runCommand(commit)).isEqualTo("+OK");
+  }
+
+  @Test
+  void deadlockHidesOtherKeys() {
+    SimRespCluster.Client other = resp.connect(2, 0);
+    String first = owner.beginTransaction("LABEL cards GETFORUPDATE own1");
+    String second = other.beginTransaction("GETFORUPDATE secret");
+    String victim = limited.beginTransaction("GETFORUPDATE own2");
+    var unused = owner.sendCommand("TXN.GETFORUPDATE " + first + " secret");
+    unused = other.sendCommand("TXN.GETFORUPDATE " + second + " own2");
+
+    assertThat(limited.runCommand("TXN.GETFORUPDATE " + victim + " own1"))
+        .startsWith("-DEADLOCK")
+        .contains("own1", "own2", "(hidden)")
+        .doesNotContain("secret", "cards");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', 1, ''",
+    "'', 7, ''",
+    "'', 1000, ''",
+    "{a}, 1, ''",
+    "{a}, 2, ' REVERSE'",
+    "{, 3, ''"
+  })
+  void scanReturnsExactlyTheUsersKeys(String prefix, int count, String options) {
+    List<String> expected =
+        storeMixedKeys().stream().filter(key -> key.startsWith(prefix)).toList();
+    String token = limited.beginTransaction("READONLY");
+    List<String> keys = new ArrayList<>();
+    String cursor = "0";
+    do {
+      List<String> words =
+          splitReply(
+              limited.runCommand(
+                  "TXN.SCAN %s %s %s COUNT %d%s".formatted(token, prefix, cursor, count, options)));
+      cursor = words.get(0);
+      assertThat(cursor).doesNotContain(HexFormat.of().formatHex(Utf8.encodeText("secret")));
+      assertThat(words.size()).isLessThanOrEqualTo(1 + 2 * count);
+      words.stream().skip(1).filter(word -> !word.equals("value")).forEach(keys::add);
+    } while (!cursor.equals("0"));
+
+    assertThat(keys).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void plainScanReturnsOnlyTheUsersKeys() {
+    List<String> expected = storeMixedKeys();
+    List<String> keys = new ArrayList<>();
+    String cursor = "0";
+    do {
+      List<String> words = splitReply(limited.runCommand("SCAN " + cursor + " COUNT 2"));
+      cursor = words.get(0);
+      keys.addAll(words.subList(1, words.size()));
+    } while (!cursor.equals("0"));
+
+    assertThat(keys).hasSameElementsAs(expected);
+  }
+
+  @Test
+  void pageDoesNotShowWhetherOtherKeysExist() {
+    owner.runCommand("SET {a}:own:1 value");
+    Supplier<List<String>> readPages =
+        () ->
+            Stream.of("COUNT 1", "COUNT 2", "COUNT 1 FROM {a}:s")
+                .map(
+                    options ->
+                        limited.runCommand(
+                            "TXN.SCAN "
+                                + limited.beginTransaction("READONLY")
+                                + " {a} 0 "
+                                + options))
+                .toList();
+    List<String> expected = readPages.get();
+    owner.runCommand("MSET {a}:secret1 1 {a}:secret2 1 {a}:secret3 1");
+
+    assertThat(readPages.get()).isEqualTo(expected);
+  }
+
+  /** Returns the limited user's keys. In one hash tag, they are between many others. */
+  private List<String> storeMixedKeys() {
+    List<String> ownKeys = new ArrayList<>();
+    StringBuilder command = new StringBuilder("MSET");
+    for (int i = 0; i < 1500; i++) {
+      command.append(" {a}:a-secret%d value {a}:secret%d value".formatted(i, i));
+      if (i < 40) {
+        command.append(" secret%d value {t%d}:secret value".formatted(i, i));
+      }
+      if (i < 5) {
+        ownKeys.addAll(List.of("own" + i, "{a}:own:" + i, "{t" + i + "}:own:1"));
+      }
+    }
+    ownKeys.forEach(key -> command.append(' ').append(key).append(" value"));
+    assertThat(owner.runCommand(command.toString())).isEqualTo("+OK");
+    return ownKeys;
+  }
+
+  private static List<String> splitReply(String reply) {
+    assertThat(reply).startsWith("[");
+    return List.of(reply.replaceAll("[\\[\\],]", "").strip().split(" ", -1));
+  }
+}
