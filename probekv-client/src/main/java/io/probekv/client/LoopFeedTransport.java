@@ -1,5 +1,8 @@
 package io.probekv.client;
 
+import java.util.function.Consumer;
+import io.probekv.server.net.Listener;
+import io.probekv.protocol.client.Request;
 import io.probekv.client.internal.FeedTransport;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.ClusterReply;
@@ -81,12 +84,15 @@ final class LoopFeedTransport implements FeedTransport {
       listener.onFailure(ClientThreads.CLIENT_CLOSED);
       return;
     }
-    connection.send(
+    sendRequest(
+        connection,
         request,
-        true,
-        reply ->
-            guardTask(() -> handleReply(request, listener, followsAtOnce, connection, reply))
-                .run());
+        reply -> handleReply(request, listener, followsAtOnce, connection, reply));
+  }
+
+  @Override
+  public void sendRequest(Connection connection, Request request, Consumer<Reply> onReply) {
+    connection.send(request, true, reply -> guardTask(() -> onReply.accept(reply)).run());
   }
 
   private Runnable guardTask(Runnable task) {
@@ -109,7 +115,7 @@ final class LoopFeedTransport implements FeedTransport {
       Reply reply) {
     FeedReply answer = reply instanceof ClusterReply.Feed feed ? feed.reply() : null;
     if (answer instanceof FeedReply.Result result) {
-      listener.onResult(result);
+      listener.onResult(result, connection);
       return;
     }
     Reply.Failure failure =

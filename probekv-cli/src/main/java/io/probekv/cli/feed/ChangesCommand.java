@@ -1,5 +1,7 @@
 package io.probekv.cli.feed;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.probekv.cli.common.ConnectOptions;
 import io.probekv.cli.common.OutageRetries;
 import io.probekv.client.ProbeKvClient;
@@ -45,8 +47,8 @@ public final class ChangesCommand implements Callable<Integer> {
   @Option(
       names = "--prefix",
       paramLabel = "P",
-      description = "Print only the writes to keys that start with P.")
-  String prefix = "";
+      description = "Print only the writes to keys that start with P. It can be repeated.")
+  List<String> prefixes = new ArrayList<>();
 
   @Option(
       names = "--partition",
@@ -103,7 +105,7 @@ public final class ChangesCommand implements Callable<Integer> {
     }
     FeedOptions options =
         FeedOptions.DEFAULT
-            .withPrefix(prefix)
+            .withPrefixes(prefixes.isEmpty() ? List.of("") : prefixes)
             .withPartition(Integer.parseInt(parts.group(1)), Integer.parseInt(parts.group(2)));
     return cursor == null ? options : options.withCursor(cursor);
   }

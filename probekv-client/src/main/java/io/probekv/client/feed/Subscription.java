@@ -14,7 +14,7 @@ public interface Subscription extends AutoCloseable {
   FeedCursor getStartCursor();
 
   /**
-   * Waits for the next batch. An idle cluster yields an empty one about every 100 ms. After {@code
+   * Waits for the next batch. An idle cluster yields an empty one every 50 to 100 ms. After {@code
    * timeout} without progress, it returns an empty batch with the previous cursor. An interrupt
    * closes the subscription.
    *

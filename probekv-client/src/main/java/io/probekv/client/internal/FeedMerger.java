@@ -24,19 +24,17 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Polls every shard and merges their entries. A transaction has one timestamp on all its shards, so
+ * Merges the entries of all shards. A transaction has one timestamp on all its shards, so
  * it is whole once every shard has been read that far. All methods run on the client's loop.
  *
  * <p>Shards never merge, and a split's child commits only after all that its parent resolved before
  * the split. So a child's stream starts where its parent's was before it learned of the child.
  */
-final class FeedMerger {
+final class FeedMerger implements FeedFetcher.Receiver {
   private static final long POLL_INTERVAL_MICROS = 100_000;
 
-  /** The pages of all shards together. A stream holds at most two. */
-  private static final int TOTAL_PAGE_BYTES = 16 << 20;
-
-  private static final int MIN_PAGE_BYTES = 32 << 10;
+  /** A smaller advance waits for the next page or tick, so that one period yields one batch. */
+  private static final long MIN_BATCH_MICROS = 10_000;
 
   /** After this long without progress, the shards are told to suspend their retention. */
   private static final long STALL_MICROS = 500_000;
@@ -44,9 +42,14 @@ final class FeedMerger {
   private final FeedTransport transport;
   private final FeedOptions options;
   private final FeedFilter filter;
+  private final FeedFetcher fetcher;
   private final Map<Integer, ShardStream> streamsByFirstSlot = new TreeMap<>();
   private FeedCursor cursor;
-  private int fetchingCount;
+  
+  /** The streams that are less than {@link #MIN_BATCH_MICROS} ahead of the cursor. */
+  private int awaitedCount;
+
+
   private long progressMicros;
   private @Nullable CompletableFuture<FeedBatch> pendingPoll;
   private long pollDeadlineMicros;
@@ -57,13 +60,20 @@ final class FeedMerger {
   FeedMerger(FeedTransport transport, FeedOptions options, FeedCursor cursor) {
     this.transport = transport;
     this.options = options;
-    filter = new FeedFilter(options.prefix(), options.partitionIndex(), options.partitionCount());
+    filter =
+        new FeedFilter(
+            options.prefix(),
+            options.partitionIndex(),
+            options.partitionCount(),
+            options.otherPrefixes());
+    fetcher = new FeedFetcher(transport, this);
     this.cursor = cursor;
     progressMicros = transport.getNowMicros();
     FeedPosition position = FeedPosition.createAfter(cursor.timestamp());
     for (ShardInfo shard : transport.getClusterMap().shards()) {
       streamsByFirstSlot.put(shard.firstSlot(), new ShardStream(shard.firstSlot(), position));
     }
+    awaitedCount = streamsByFirstSlot.size();
   }
 
   static ProbeKvException createFeedOffError() {
@@ -111,7 +121,7 @@ final class FeedMerger {
         // It is the consumer that is slow.
         progressMicros = transport.getNowMicros();
       }
-      List.copyOf(streamsByFirstSlot.values()).forEach(this::fetchPage);
+      List.copyOf(streamsByFirstSlot.values()).forEach(fetcher::pollShard);
       deliverBatch();
     }
   }
@@ -131,12 +141,14 @@ final class FeedMerger {
     cursor = new FeedCursor(cursor.clusterId(), timestamp);
     pendingPoll = null;
     List<FeedEntry> entries = new ArrayList<>();
+    awaitedCount = 0;
     for (ShardStream stream : streamsByFirstSlot.values()) {
       stream.drainEntries(timestamp, entries);
+      awaitedCount += countIfAwaited(stream);
     }
     entries.sort(FeedEntry::compareEntries);
     FeedBatch batch = new EntryBatch(entries, cursor);
-    List.copyOf(streamsByFirstSlot.values()).forEach(this::fetchBacklog);
+    List.copyOf(streamsByFirstSlot.values()).forEach(fetcher::continueShard);
     if (!poll.complete(batch)) {
       stop(new IllegalStateException("a poll was cancelled while its batch was delivered"));
     }
@@ -150,69 +162,70 @@ final class FeedMerger {
     return timestamp;
   }
 
-  private void fetchBacklog(ShardStream stream) {
-    if (stream.isBehind) {
-      fetchPage(stream);
+  private int countIfAwaited(ShardStream stream) {
+    return stream.position.getCompleteTimestamp() - cursor.timestamp() < MIN_BATCH_MICROS ? 1 : 0;
+  }
+
+  @Override
+  public boolean isStopped() {
+    return failure != null;
+  }
+
+  @Override
+  public boolean isStalled() {
+    return transport.getNowMicros() - progressMicros > STALL_MICROS;
+  }
+
+  @Override
+  public long getDeliveredTimestamp() {
+    return cursor.timestamp();
+  }
+
+  @Override
+  public int getShardCount() {
+    return streamsByFirstSlot.size();
+  }
+
+  @Override
+  public FeedRequest.Read createRead(FeedPosition after, int maxBytes) {
+    return new FeedRequest.Read(
+        options.leaseId(),
+        after,
+        filter,
+        maxBytes,
+        isStalled(),
+        savedTimestamp,
+        /* acceptsEncodedEntries= */ true,
+        cursor.timestamp());
+  }
+
+  @Override
+  public void onFailure(Reply.Failure cause) {
+    delayReason = cause.message();
+    if (cause.code() == ErrorCode.ERR) {
+      stop(Conversions.toException(cause));
     }
   }
 
-  private void fetchPage(ShardStream stream) {
-    int pageBytes =
-        Math.max(
-            MIN_PAGE_BYTES,
-            Math.min(FeedRequest.MAX_PAGE_BYTES, TOTAL_PAGE_BYTES / streamsByFirstSlot.size()));
-    // Entries that share one timestamp can fill a stream before any of them is deliverable.
-    boolean isFull =
-        stream.getQueuedBytes() >= pageBytes
-            && stream.position.getCompleteTimestamp() > cursor.timestamp();
-    boolean isStalled = transport.getNowMicros() - progressMicros > STALL_MICROS;
-    if (failure != null || stream.isFetching || (isFull && !isStalled)) {
-      return;
-    }
-    stream.isFetching = true;
-    fetchingCount++;
-    // A full stream only reports the stall, and renews the lease.
-    FeedPosition after = isFull ? FeedPosition.createAfter(Long.MAX_VALUE) : stream.position;
-    transport.sendRequest(
-        stream.firstSlot,
-        new FeedRequest.Read(
-            options.leaseId(), after, filter, pageBytes, isStalled, savedTimestamp),
-        new FeedTransport.Listener() {
-          @Override
-          public void onResult(FeedReply.Result result) {
-            stream.isFetching = false;
-            fetchingCount--;
-            if (!isFull) {
-              handleResult(stream, result);
-            }
-          }
-
-          @Override
-          public boolean onFailure(Reply.Failure cause) {
-            delayReason = cause.message();
-            if (cause.code() == ErrorCode.ERR) {
-              stop(Conversions.toException(cause));
-            }
-            return failure == null;
-          }
-        });
-  }
-
-  private void handleResult(ShardStream stream, FeedReply.Result result) {
+  @Override
+  public void onResult(ShardStream stream, FeedReply.Result result) {
     FeedStatus status = result.status();
     FeedPosition position = stream.position;
     if (result.page() == null) {
       stop(explainRefusal(status, position.getCompleteTimestamp()));
       return;
     }
-    stream.addPage(result.page(), status.resolvedTimestamp());
+    boolean wasBlocking = position.getCompleteTimestamp() <= cursor.timestamp();
+    awaitedCount -= countIfAwaited(stream);
+    stream.addPage(result.page());
+    awaitedCount += countIfAwaited(stream);
     if (status.endSlot() < Key.SLOT_COUNT && !streamsByFirstSlot.containsKey(status.endSlot())) {
       ShardStream child = new ShardStream(status.endSlot(), position);
       streamsByFirstSlot.put(child.firstSlot, child);
-      fetchPage(child);
+      awaitedCount += countIfAwaited(child);
+      fetcher.pollShard(child);
     }
-    if (fetchingCount == 0 || stream.isBehind) {
-      fetchBacklog(stream);
+    if (awaitedCount == 0 || (stream.isBehind && wasBlocking)) {
       deliverBatch();
     }
   }

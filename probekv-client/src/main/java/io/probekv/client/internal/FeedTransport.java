@@ -1,5 +1,8 @@
 package io.probekv.client.internal;
 
+import io.probekv.transport.Connection;
+import java.util.function.Consumer;
+import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.feed.FeedReply;
@@ -14,7 +17,8 @@ import java.util.function.Supplier;
 public interface FeedTransport {
   /** Receives the answer to one request, on the loop. */
   interface Listener {
-    void onResult(FeedReply.Result result);
+    /** {@code connection} is that of the shard's leader. */
+    void onResult(FeedReply.Result result, Connection connection);
 
     /** Returns whether to send the request again after a delay. */
     boolean onFailure(Reply.Failure failure);
@@ -42,4 +46,7 @@ public interface FeedTransport {
 
   /** Sends {@code request} to the leader of the shard that starts at {@code firstSlot}. */
   void sendRequest(int firstSlot, FeedRequest request, Listener listener);
+
+  /** Sends {@code request} once. {@code onReply} also gets its partial replies. */
+  void sendRequest(Connection connection, Request request, Consumer<Reply> onReply);
 }

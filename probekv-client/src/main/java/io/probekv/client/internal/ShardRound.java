@@ -1,5 +1,6 @@
 package io.probekv.client.internal;
 
+import io.probekv.transport.Connection;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
@@ -54,7 +55,7 @@ final class ShardRound {
         request,
         new FeedTransport.Listener() {
           @Override
-          public void onResult(FeedReply.Result reply) {
+          public void onResult(FeedReply.Result reply, Connection connection) {
             statusesByFirstSlot.put(firstSlot, reply.status());
             sendToShard(reply.status().endSlot());
             if (statusesByFirstSlot.size() == firstSlots.size()) {

@@ -1,5 +1,6 @@
 package io.probekv.client.internal;
 
+import org.jspecify.annotations.Nullable;
 import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.FeedPosition;
 import io.probekv.protocol.feed.FeedReply;
@@ -13,10 +14,20 @@ final class ShardStream {
   /** Every entry up to here was received. */
   FeedPosition position;
 
-  boolean isFetching;
+  /** The request whose replies continue {@link #position}, or null. Any other's are ignored. */
+  @Nullable Object request;
+
+  /** The server that sent the last page, if it can stream. */
+  FeedFetcher.@Nullable Leader leader;
 
   /** Whether the shard had more than the last page held. */
   boolean isBehind;
+
+  /** Its credit beyond an equal share. */
+  int extraCreditBytes;
+
+  /** The size of the entries since its last request. */
+  long receivedBytes;
 
   private final ArrayDeque<FeedEntry> entries = new ArrayDeque<>();
   private long queuedBytes;
@@ -30,11 +41,13 @@ final class ShardStream {
     return queuedBytes;
   }
 
-  void addPage(FeedReply.Page page, long resolvedTimestamp) {
-    entries.addAll(page.entries());
-    page.entries().forEach(entry -> queuedBytes += entry.getSizeBytes());
+  void addPage(FeedReply.Page page) {
+    for (FeedEntry entry : page.listEntries()) {
+      entries.add(entry);
+      queuedBytes += entry.getSizeBytes();
+      receivedBytes += entry.getSizeBytes();
+    }
     position = page.end();
-    isBehind = position.getCompleteTimestamp() < resolvedTimestamp;
   }
 
   /** Moves the entries at or before {@code timestamp} to {@code output}. */

@@ -80,6 +80,7 @@ public enum Role {
             || request instanceof TxnRequest.KeepAlive
             || request instanceof TxnRequest.Ping
             || request instanceof ClusterRequest.GetMap
+ || request instanceof ClusterRequest.StreamFeed
         ? READ_ONLY
         : ADMIN;
   }

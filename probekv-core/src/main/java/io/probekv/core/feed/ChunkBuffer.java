@@ -1,5 +1,6 @@
 package io.probekv.core.feed;
 
+import io.probekv.protocol.feed.EntryCursor;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.wire.Codec;
@@ -25,17 +26,8 @@ final class ChunkBuffer {
 
   /** Entries that another thread may read while the loop appends further ones. */
   record Slice(byte[] buffer, int offset, int length) {
-    /** Decodes the entries from {@code firstTimestamp} to {@code lastTimestamp}. */
-    void visitEntries(long firstTimestamp, long lastTimestamp, Consumer<FeedEntry> visitor) {
-      for (WireReader input = new WireReader(buffer, offset, length); input.hasRemaining(); ) {
-        long timestamp = input.readFixedLong();
-        TxnId txnId = TXN_ID_CODEC.read(input);
-        if (timestamp >= firstTimestamp && timestamp <= lastTimestamp) {
-          visitor.accept(new FeedEntry(timestamp, txnId, input.readBytes()));
-        } else {
-          input.skipBytes(input.readVarInt());
-        }
-      }
+    EntryCursor openCursor() {
+      return new EntryCursor(buffer, offset, length);
     }
   }
 

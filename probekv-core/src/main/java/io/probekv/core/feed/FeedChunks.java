@@ -1,5 +1,6 @@
 package io.probekv.core.feed;
 
+import io.probekv.protocol.wire.WireReader;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
@@ -18,10 +19,6 @@ import java.util.function.Predicate;
  * reader where it may stop.
  */
 final class FeedChunks {
-  private static final Codec<Chunk> CODEC = Codec.of(Chunk.class);
-
-  private record Chunk(List<FeedEntry> entries) {}
-
   private final KeyRange range;
 
   FeedChunks(int shardId, String directory) {
@@ -50,10 +47,15 @@ final class FeedChunks {
    * Passes the chunks with an entry at or after {@code timestamp} to {@code visitor}, in the order
    * of their last timestamps, until it returns false.
    */
-  void scanChunks(StoreView view, long timestamp, Predicate<List<FeedEntry>> visitor) {
+  void scanChunks(StoreView view, long timestamp, Predicate<ChunkBuffer.Slice> visitor) {
     view.scan(
         range.withMinStart(encodeKey(timestamp)),
-        (key, value) -> visitor.test(CODEC.decode(value).entries()));
+        (key, value) -> {
+          WireReader input = new WireReader(value);
+          input.readVarInt(); // entryCount
+          return visitor.test(
+              new ChunkBuffer.Slice(value, input.getPosition(), input.getRemainingBytes()));
+        });
   }
 
   private byte[] encodeKey(long timestamp) {

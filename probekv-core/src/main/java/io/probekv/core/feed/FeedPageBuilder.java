@@ -1,5 +1,9 @@
 package io.probekv.core.feed;
 
+import io.probekv.protocol.feed.EntryCursor;
+import io.probekv.protocol.feed.FeedFilter;
+import io.probekv.protocol.KeyView;
+import java.util.function.Predicate;
 import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.FeedPosition;
 import io.probekv.protocol.feed.FeedReply;
@@ -10,16 +14,44 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the earliest entries that a read selects, from overlapping sources. Whenever the page is
- * full, its end moves back.
+ * full, its end moves back. An entry's bytes are copied, unless the filter selects only a part.
  */
 final class FeedPageBuilder {
   /** Bounds the duration of a read whose filter selects little. */
   private static final long MAX_SCANNED_BYTES = 8 << 20;
 
+  /** One entry within a chunk. */
+  private record EncodedEntry(
+      long timestamp, byte[] buffer, int offset, int length, int sizeBytes) {
+    static EncodedEntry of(EntryCursor cursor) {
+      return new EncodedEntry(
+          cursor.getTimestamp(),
+          cursor.getBuffer(),
+          cursor.getOffset(),
+          cursor.getLength(),
+          cursor.getSizeBytes());
+    }
+
+    FeedPosition getPosition() {
+      return new FeedPosition(timestamp, readFirstEntry(buffer, offset, length).getTxnId());
+    }
+
+    int compareWith(EncodedEntry other) {
+      return timestamp != other.timestamp
+          ? Long.compare(timestamp, other.timestamp)
+          : getPosition().compareTo(other.getPosition());
+    }
+
+    boolean isAfter(FeedPosition position) {
+      return timestamp >= position.timestamp() && getPosition().compareTo(position) > 0;
+    }
+  }
+
   private final FeedRequest.Read read;
+  private final Predicate<KeyView> matchesKey;
 
   /** A checkpoint's entries may be both in memory and in the store, and be listed twice. */
-  private final List<FeedEntry> entries = new ArrayList<>();
+  private final List<EncodedEntry> entries = new ArrayList<>();
 
   private FeedPosition end;
   private long pageBytes;
@@ -27,15 +59,14 @@ final class FeedPageBuilder {
 
   FeedPageBuilder(FeedRequest.Read read, long resolvedTimestamp) {
     this.read = read;
+    matchesKey = read.filter()::matchesKey;
     FeedPosition resolved = FeedPosition.createAfter(resolvedTimestamp);
     end = resolved.compareTo(read.after()) > 0 ? resolved : read.after();
   }
 
   /** Adds a stored chunk, and returns whether a later one may have an entry of the page. */
-  boolean addChunk(List<FeedEntry> chunk) {
-    chunk.forEach(this::addEntry);
-    trimIfFull();
-    long lastTimestamp = chunk.get(chunk.size() - 1).timestamp();
+  boolean addChunk(ChunkBuffer.Slice chunk) {
+    long lastTimestamp = addEntries(chunk);
     if (scannedBytes >= MAX_SCANNED_BYTES && lastTimestamp < end.timestamp()) {
       end = FeedPosition.createAfter(lastTimestamp);
     }
@@ -43,59 +74,87 @@ final class FeedPageBuilder {
   }
 
   FeedReply.Page buildPage(List<ChunkBuffer.Slice> unstoredChunks) {
-    for (ChunkBuffer.Slice chunk : unstoredChunks) {
-      chunk.visitEntries(read.after().timestamp(), end.timestamp(), this::addEntry);
-      trimIfFull();
-    }
+    unstoredChunks.forEach(this::addEntries);
     trimEntries();
-    return new FeedReply.Page(entries, end);
+    byte[] bytes = new byte[entries.stream().mapToInt(EncodedEntry::length).sum()];
+    int offset = 0;
+    for (EncodedEntry entry : entries) {
+      System.arraycopy(entry.buffer(), entry.offset(), bytes, offset, entry.length());
+      offset += entry.length();
+    }
+    return read.acceptsEncodedEntries()
+        ? new FeedReply.Page(List.of(), end, bytes)
+        : new FeedReply.Page(EntryCursor.decodeEntries(bytes), end, null);
   }
 
-  private void trimIfFull() {
+  /** Returns the timestamp of the last entry of {@code chunk}. */
+  private long addEntries(ChunkBuffer.Slice chunk) {
+    EntryCursor cursor = chunk.openCursor();
+    while (cursor.next()) {
+      if (cursor.compareWith(read.after()) > 0 && cursor.compareWith(end) <= 0) {
+        scannedBytes += cursor.getSizeBytes();
+        EncodedEntry entry = selectEntry(cursor);
+        if (entry != null) {
+          entries.add(entry);
+          pageBytes += entry.sizeBytes();
+        }
+      }
+    }
     if (pageBytes > read.maxBytes()) {
       trimEntries();
     }
+    return cursor.getTimestamp();
   }
 
   /** Sorts the entries, and removes duplicates and those beyond the page's end or size. */
   private void trimEntries() {
-    entries.sort(FeedEntry::compareEntries);
+    entries.sort(EncodedEntry::compareWith);
     int keptCount = 0;
     pageBytes = 0;
-    for (FeedEntry entry : entries) {
-      FeedEntry previous = keptCount == 0 ? null : entries.get(keptCount - 1);
-      if (entry.getPosition().compareTo(end) > 0) {
+    for (EncodedEntry entry : entries) {
+      EncodedEntry previous = keptCount == 0 ? null : entries.get(keptCount - 1);
+      if (entry.isAfter(end)) {
         break;
-      } else if (previous != null && FeedEntry.compareEntries(previous, entry) == 0) {
+      } else if (previous != null && previous.compareWith(entry) == 0) {
         continue;
-      } else if (previous != null && pageBytes + entry.getSizeBytes() > read.maxBytes()) {
+      } else if (previous != null && pageBytes + entry.sizeBytes() > read.maxBytes()) {
         end = previous.getPosition();
         break;
       }
       entries.set(keptCount++, entry);
-      pageBytes += entry.getSizeBytes();
+      pageBytes += entry.sizeBytes();
     }
     entries.subList(keptCount, entries.size()).clear();
   }
 
   /** Only backups, which hold a lease, receive idle periods. */
-  private @Nullable FeedEntry selectEntry(FeedEntry entry) {
-    if (entry.isIdlePeriod()) {
-      return read.leaseId() == FeedRequest.NO_LEASE ? null : entry;
+  private @Nullable EncodedEntry selectEntry(EntryCursor cursor) {
+    if (cursor.isIdlePeriod()) {
+      return read.leaseId() == FeedRequest.NO_LEASE ? null : EncodedEntry.of(cursor);
     }
-    return read.filter().filterEntry(entry);
+    FeedFilter filter = read.filter();
+    if (cursor.computePartition(filter.partitionCount()) != filter.partitionIndex()) {
+      return null;
+    }
+    return filter.matchesAllKeys() ? EncodedEntry.of(cursor) : selectWrites(cursor);
   }
 
-  private void addEntry(FeedEntry candidate) {
-    FeedPosition position = candidate.getPosition();
-    if (position.compareTo(read.after()) <= 0 || position.compareTo(end) > 0) {
-      return;
+  private @Nullable EncodedEntry selectWrites(EntryCursor cursor) {
+    FeedEntry.Writes content = cursor.readWrites();
+    FeedEntry.Writes selected = content.selectKeys(matchesKey);
+    if (selected.writes().size() == content.writes().size()) {
+      return EncodedEntry.of(cursor);
     }
-    scannedBytes += candidate.getSizeBytes();
-    FeedEntry entry = selectEntry(candidate);
-    if (entry != null) {
-      entries.add(entry);
-      pageBytes += entry.getSizeBytes();
+    if (selected.writes().isEmpty()) {
+      return null;
     }
+    byte[] bytes = FeedEntry.ofWrites(cursor.getTimestamp(), cursor.getTxnId(), selected).encode();
+    return EncodedEntry.of(readFirstEntry(bytes, 0, bytes.length));
+  }
+
+  private static EntryCursor readFirstEntry(byte[] buffer, int offset, int length) {
+    EntryCursor cursor = new EntryCursor(buffer, offset, length);
+    cursor.next();
+    return cursor;
   }
 }

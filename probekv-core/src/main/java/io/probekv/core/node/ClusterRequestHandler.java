@@ -37,6 +37,8 @@ final class ClusterRequestHandler {
           new ClusterReply.CurrentMap(loop.getServerId(), placement.getRouter().getClusterMap()));
     } else if (request instanceof ClusterRequest.Feed feed) {
       FeedDispatcher.dispatchRequest(loop, context, feed, onReply);
+    } else if (request instanceof ClusterRequest.StreamFeed stream) {
+      FeedStream.startStream(loop, context, stream, onReply);
     } else if (request instanceof ClusterRequest.TrustDisk) {
       replicaHost.trustDisk(
           resumed -> {

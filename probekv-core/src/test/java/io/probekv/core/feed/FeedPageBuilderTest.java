@@ -49,7 +49,7 @@ class FeedPageBuilderTest {
           new FeedPageBuilder(new FeedRequest.Read(0, position, FeedFilter.ALL, 350), 10)
               .buildPage(chunks);
       assertThat(page.end()).isGreaterThan(position);
-      received.addAll(page.entries());
+      received.addAll(page.listEntries());
       position = page.end();
     }
 

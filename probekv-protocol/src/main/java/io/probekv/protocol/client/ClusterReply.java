@@ -12,6 +12,19 @@ import java.util.List;
 
 /** The result of a {@link ClusterRequest}. Tags 32 to 63. */
 public sealed interface ClusterReply extends Reply {
+  /** Returns whether the request of {@code reply} will get another one. */
+  static boolean isPartial(Reply reply) {
+    return reply instanceof FeedPages push && !push.isLast();
+  }
+
+  /** Returns the size of the change feed's entries in {@code reply}. */
+  static long computePageBytes(Reply reply) {
+    if (reply instanceof FeedPages push) {
+      return push.pages().stream().mapToLong(page -> page.reply().computePageBytes()).sum();
+    }
+    return reply instanceof Feed feed ? feed.reply().computePageBytes() : 0;
+  }
+
   /** The cluster as the server {@code serverId} knows it. */
   @Tag(32)
   record CurrentMap(int serverId, ClusterMap map) implements ClusterReply {}
@@ -54,4 +67,19 @@ public sealed interface ClusterReply extends Reply {
   /** The answer to a request about the change feed. */
   @Tag(48)
   record Feed(FeedReply reply) implements ClusterReply {}
+
+  /** A push of a {@link ClusterRequest.StreamFeed}. */
+  @Tag(50)
+  @Since(ClusterVersions.THIRD)
+  record FeedPages(List<ShardPage> pages, boolean isLast) implements ClusterReply {
+    /** The next result of the shard that starts at {@code firstSlot}. */
+    public record ShardPage(int firstSlot, FeedReply reply) {
+      /** Returns false if the stream has no further page of the shard. */
+      public boolean continuesStream() {
+        return reply instanceof FeedReply.Result result
+            && result.page() != null
+            && !result.isTruncated();
+      }
+    }
+  }
 }

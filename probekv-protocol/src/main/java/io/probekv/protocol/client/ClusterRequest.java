@@ -102,4 +102,20 @@ public sealed interface ClusterRequest extends Request {
       return request instanceof FeedRequest.SetRetention;
     }
   }
+
+  /**
+   * Starts a stream: the server repeats each read from the end of its last page, and pushes the
+   * results as {@link ClusterReply.FeedPages}. A read's {@code maxBytes} is the credit for all its
+   * pages. The stream ends after {@link #DURATION_MS}, or once a shard has used half of its credit.
+   * So the server keeps nothing for a consumer that stops.
+   */
+  @Tag(50)
+  @Since(ClusterVersions.THIRD)
+  record StreamFeed(List<ShardRead> reads) implements ClusterRequest {
+    public static final long DURATION_MS = 1000;
+    public static final int MAX_SHARD_COUNT = 1024;
+
+    /** A read of the shard that starts at {@code firstSlot}. */
+    public record ShardRead(int firstSlot, FeedRequest.Read read) {}
+  }
 }

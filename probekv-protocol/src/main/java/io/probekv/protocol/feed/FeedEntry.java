@@ -1,5 +1,8 @@
 package io.probekv.protocol.feed;
 
+import io.probekv.protocol.KeyView;
+import java.util.function.Predicate;
+import io.probekv.protocol.wire.WireReader;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteCursor;
@@ -24,6 +27,7 @@ public record FeedEntry(@Fixed long timestamp, TxnId txnId, byte[] encodedConten
   /** The stored form has no tag, and marks an idle period with this id. No server has the id 0. */
   private static final TxnId IDLE_PERIOD_ID = new TxnId(0, 0, 0, 0);
 
+  private static final Codec<FeedEntry> CODEC = Codec.of(FeedEntry.class);
   private static final Codec<Writes> WRITES_CODEC = Codec.of(Writes.class);
   private static final Codec<IdlePeriod> IDLE_PERIOD_CODEC = Codec.of(IdlePeriod.class);
 
@@ -42,6 +46,26 @@ public record FeedEntry(@Fixed long timestamp, TxnId txnId, byte[] encodedConten
       @Since(value = ClusterVersions.SECOND, ignorable = true) long elapsedTtlMs,
       @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) long uncountedWaitMs)
       implements Content {
+    /** The result shares {@code buffer}, which must never change. */
+    static Writes decode(byte[] buffer, int offset, int length) {
+      return WRITES_CODEC.decode(new WireReader(buffer, offset, length).shareBuffer());
+    }
+
+    /** Returns the writes to the keys that are {@code isSelected}; this instance if all are. */
+    public Writes selectKeys(Predicate<KeyView> isSelected) {
+      int[] matches = new int[writes.size()];
+      int matchCount = 0;
+      WriteCursor cursor = new WriteCursor().reset(writes);
+      while (cursor.next()) {
+        if (isSelected.test(cursor)) {
+          matches[matchCount++] = cursor.getIndex();
+        }
+      }
+      return matchCount == matches.length
+          ? this
+          : new Writes(writes.select(matches, matchCount, cursor), elapsedTtlMs, uncountedWaitMs);
+    }
+
     /** Returns the writes with the TTLs that they have left at the commit. */
     public List<Write> listWritesAtCommit() {
       return listWritesAfter(elapsedTtlMs);
@@ -94,7 +118,12 @@ public record FeedEntry(@Fixed long timestamp, TxnId txnId, byte[] encodedConten
   public Content decodeContent() {
     return isIdlePeriod()
         ? IDLE_PERIOD_CODEC.decode(encodedContent)
-        : WRITES_CODEC.decode(encodedContent);
+        : Writes.decode(encodedContent, 0, encodedContent.length);
+  }
+
+  /** Returns the form that an {@link EntryCursor} reads. */
+  public byte[] encode() {
+    return CODEC.encode(this);
   }
 
   public FeedPosition getPosition() {

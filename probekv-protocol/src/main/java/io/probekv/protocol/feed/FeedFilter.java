@@ -1,5 +1,10 @@
 package io.probekv.protocol.feed;
 
+import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.protocol.KeyView;
+import java.util.Objects;
+import io.probekv.protocol.wire.Since;
+import java.util.stream.Stream;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.TxnId;
@@ -10,59 +15,49 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the writes to keys with {@code prefix}, of the transactions in one partition. A
- * transaction's id determines its partition, so all its entries are in the same one.
+ * Selects the writes to keys with {@code prefix} or one of {@code otherPrefixes}, of the
+ * transactions in one partition. A transaction's id determines its partition, so all its entries
+ * are in the same one.
  */
-public record FeedFilter(Key prefix, int partitionIndex, int partitionCount) {
-  public static final FeedFilter ALL = new FeedFilter(Key.of(""), 0, 1);
+public record FeedFilter(
+    Key prefix,
+    int partitionIndex,
+    int partitionCount,
+    @Since(ClusterVersions.THIRD) List<Key> otherPrefixes) {
+  public static final FeedFilter ALL = new FeedFilter(Key.of(""), 0, 1, List.of());
   public static final int MAX_PARTITION_COUNT = 1024;
+  public static final int MAX_PREFIX_COUNT = 64;
 
   /** Returns a message that names an invalid component, or null. */
   public @Nullable String findProblem() {
-    String problem = Limits.checkRange("partition count", partitionCount, 1, MAX_PARTITION_COUNT);
-    problem =
-        problem != null
-            ? problem
-            : Limits.checkRange("partition index", partitionIndex, 0, partitionCount - 1);
-    return problem != null ? problem : Limits.checkKeys(List.of(prefix));
+    return Stream.of(
+            Limits.checkRange("partition count", partitionCount, 1, MAX_PARTITION_COUNT),
+            Limits.checkRange("partition index", partitionIndex, 0, partitionCount - 1),
+            Limits.checkRange("prefix count", 1 + otherPrefixes.size(), 1, MAX_PREFIX_COUNT),
+            Limits.checkKeys(List.of(prefix)),
+            Limits.checkKeys(otherPrefixes))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
-  /** Returns the selected part of {@code entry}, or null if there is none. */
-  public @Nullable FeedEntry filterEntry(FeedEntry entry) {
-    TxnId txnId = entry.txnId();
-    long hash = (txnId.incarnation() + txnId.sequence()) * 0x9E3779B97F4A7C15L;
-    if ((hash >>> Integer.SIZE) % partitionCount != partitionIndex) {
-      return null;
-    }
-    if (prefix.getBytes().length == 0
-        || !(entry.decodeContent() instanceof FeedEntry.Writes content)) {
-      return entry;
-    }
-    int[] matches = new int[content.writes().size()];
-    int matchCount = 0;
-    WriteCursor cursor = new WriteCursor().reset(content.writes());
-    while (cursor.next()) {
-      if (hasPrefix(cursor)) {
-        matches[matchCount++] = cursor.getIndex();
-      }
-    }
-    WriteList writes = content.writes().select(matches, matchCount, cursor);
-    if (writes.size() == matches.length) {
-      return entry;
-    }
-    return writes.isEmpty()
-        ? null
-        : FeedEntry.ofWrites(
-            entry.timestamp(),
-            txnId,
-            new FeedEntry.Writes(writes, content.elapsedTtlMs(), content.uncountedWaitMs()));
+  public boolean matchesAllKeys() {
+    return prefix.getKeyLength() == 0;
   }
 
-  private boolean hasPrefix(WriteCursor write) {
-    byte[] bytes = prefix.getBytes();
-    int offset = write.getKeyOffset();
-    return write.getKeyLength() >= bytes.length
+  public boolean matchesKey(KeyView key) {
+    boolean isMatch = hasPrefix(key, prefix);
+    for (int i = 0; i < otherPrefixes.size() && !isMatch; i++) {
+      isMatch = hasPrefix(key, otherPrefixes.get(i));
+    }
+    return isMatch;
+  }
+
+  private static boolean hasPrefix(KeyView key, Key expected) {
+    int length = expected.getKeyLength();
+    int offset = key.getKeyOffset();
+    return key.getKeyLength() >= length
         && Arrays.equals(
-            write.getKeyBuffer(), offset, offset + bytes.length, bytes, 0, bytes.length);
+            key.getKeyBuffer(), offset, offset + length, expected.getBytes(), 0, length);
   }
 }

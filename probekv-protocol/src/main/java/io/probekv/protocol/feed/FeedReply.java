@@ -1,11 +1,19 @@
 package io.probekv.protocol.feed;
 
+import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link FeedRequest}. */
 public sealed interface FeedReply {
+  default long computePageBytes() {
+    return this instanceof Result result && result.page() != null
+        ? result.page().computeSizeBytes()
+        : 0;
+  }
+
   /** The receiver does not lead the shard. {@code leaderId} is 0 if it knows no leader. */
   @Tag(0)
   record Redirect(int leaderId) implements FeedReply {}
@@ -16,8 +24,30 @@ public sealed interface FeedReply {
    * @param page null unless the request was a read and the shard still has what it asked for
    */
   @Tag(1)
-  record Result(FeedStatus status, @Nullable Page page) implements FeedReply {}
+  record Result(FeedStatus status, @Nullable Page page) implements FeedReply {
+    /** Returns whether the page ends before the resolved timestamp, so more can be read at once. */
+    public boolean isTruncated() {
+      return page != null && page.end().getCompleteTimestamp() < status.resolvedTimestamp();
+    }
+  }
 
-  /** Every matching entry after the requested position and up to {@code end}, in order. */
-  record Page(List<FeedEntry> entries, FeedPosition end) {}
+  /**
+   * Every matching entry after the requested position and up to {@code end}, in order.
+   *
+   * @param encodedEntries replaces {@code entries}. Only a server that can stream sends it.
+   */
+  record Page(
+      List<FeedEntry> entries,
+      FeedPosition end,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) byte @Nullable [] encodedEntries) {
+    public List<FeedEntry> listEntries() {
+      return encodedEntries == null ? entries : EntryCursor.decodeEntries(encodedEntries);
+    }
+
+    public long computeSizeBytes() {
+      return encodedEntries == null
+          ? entries.stream().mapToLong(FeedEntry::getSizeBytes).sum()
+          : encodedEntries.length;
+    }
+  }
 }

@@ -34,10 +34,13 @@ public sealed interface FeedRequest {
   record GetStatus() implements FeedRequest {}
 
   /**
-   * Asks for the entries that follow {@code after}, and renews the lease {@code leaseId}.
+   * Asks for the entries that follow {@code after}, and renews the lease {@code leaseId}. A reader
+   * that has them all waits for the shard's next resolved timestamp.
    *
    * @param isStalled whether the consumer waits for some shard, which suspends this one's retention
    * @param savedTimestamp the lease need not keep the commits up to this
+   * @param acceptsEncodedEntries whether the page may have {@link FeedReply.Page#encodedEntries}
+   * @param deliveredTimestamp the consumer's cursor, for the metric of its lag; or 0
    */
   @Tag(1)
   record Read(
@@ -46,10 +49,18 @@ public sealed interface FeedRequest {
       FeedFilter filter,
       int maxBytes,
       @Since(value = ClusterVersions.SECOND, ignorable = true) boolean isStalled,
-      @Since(value = ClusterVersions.THIRD, ignorable = true) long savedTimestamp)
+      @Since(value = ClusterVersions.THIRD, ignorable = true) long savedTimestamp,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean acceptsEncodedEntries,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) long deliveredTimestamp)
       implements FeedRequest {
     public Read(long leaseId, FeedPosition after, FeedFilter filter, int maxBytes) {
-      this(leaseId, after, filter, maxBytes, false, 0);
+      this(leaseId, after, filter, maxBytes, false, 0, false, 0);
+    }
+
+    /** Returns the next read of a stream, which has {@code remainingBytes} of credit. */
+    public Read continueAfter(FeedPosition position, int remainingBytes) {
+      return new Read(
+          leaseId, position, filter, remainingBytes, isStalled, savedTimestamp, true, 0);
     }
 
     @Override

@@ -372,14 +372,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
    * all shards at once, and a page has at least one whole transaction.
    */
   private boolean isExcessPage(Reply reply) {
-    if (!(reply instanceof ClusterReply.Feed feed
-        && feed.reply() instanceof FeedReply.Result result
-        && result.page() != null)) {
-      return false;
-    }
-    long pageBytes = result.page().entries().stream().mapToLong(FeedEntry::getSizeBytes).sum();
-    if (pageBytes <= MAX_SMALL_PAGE_BYTES) {
-      return false;
+    if (ClusterReply.computePageBytes(reply) <= MAX_SMALL_PAGE_BYTES) {
+return false;
     }
     flushReplies();
     // Other connections' buffers must not stop a consumer that has read everything.
@@ -393,7 +387,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         || (request instanceof ClusterRequest
             && !(request instanceof ClusterRequest.GetMap
                 || (request instanceof ClusterRequest.Feed feed && !feed.isAdministration())
-                || request instanceof ClusterRequest.GetInventory
+                || request instanceof ClusterRequest.StreamFeed
+ || request instanceof ClusterRequest.GetInventory
                 || request instanceof ClusterRequest.GetIdentity))) {
       String text = request.toString();
       LOG.info(

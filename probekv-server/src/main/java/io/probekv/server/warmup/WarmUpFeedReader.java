@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class WarmUpFeedReader {
   private static final int POLL_INTERVAL_MS = 100;
   private static final long RETENTION_MS = 60_000;
+  private static final FeedRequest.Read FIRST_READ =
+      new FeedRequest.Read(FeedRequest.NO_LEASE, FeedPosition.createAfter(0), FeedFilter.ALL, 1);
 
   private final Loop loop;
   private final ShardHost host;
@@ -32,8 +34,7 @@ final class WarmUpFeedReader {
         shardId,
         position == null
             ? new FeedRequest.SetRetention(RETENTION_MS, false)
-            : new FeedRequest.Read(
-                FeedRequest.NO_LEASE, position, FeedFilter.ALL, FeedRequest.MAX_PAGE_BYTES),
+            : FIRST_READ.continueAfter(position, FeedRequest.MAX_PAGE_BYTES),
         this::handleReply);
   }
 

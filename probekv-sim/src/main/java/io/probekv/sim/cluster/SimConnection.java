@@ -1,5 +1,6 @@
 package io.probekv.sim.cluster;
 
+import io.probekv.protocol.client.ClusterReply;
 import io.probekv.core.node.Node;
 import io.probekv.core.txn.ClientSession;
 import io.probekv.protocol.ErrorCode;
@@ -109,7 +110,8 @@ public final class SimConnection {
     simulator.scheduleMicros(
         delayMicros,
         () -> {
-          Consumer<Reply> onReply = pendingRequests.remove(requestId);
+          Consumer<Reply> onReply =
+ ClusterReply.isPartial(reply) ? pendingRequests.get(requestId) : pendingRequests.remove(requestId);
           if (onReply != null) {
             onReply.accept(reply);
           } else if (isOpen()) {

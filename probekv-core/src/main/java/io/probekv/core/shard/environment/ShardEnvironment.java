@@ -41,6 +41,7 @@ public final class ShardEnvironment {
   public final ReadBudget readBudget = new ReadBudget();
   public final PairLimit pairLimit = new PairLimit();
   public final FeedReadQueue feedReads = new FeedReadQueue();
+  public final FeedMetrics feedMetrics;
   public final PendingReads pendingReads;
 
   /**
@@ -70,6 +71,7 @@ public final class ShardEnvironment {
     this.clock = clock;
     this.clockHistory = new ClockHistory(loop, clock);
     this.keyLoader = keyLoader;
+    this.feedMetrics = new FeedMetrics(loop);
     this.delayedProposals = new DelayedProposals(loop);
     this.pendingReads = new PendingReads(loop.getMemory(), loop.getLoopCount());
   }

@@ -34,14 +34,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * A shard leader's side of the change feed.
  *
- * <p>For a reader it logs its clock's reading. Every prepare later in the log, under any leader,
+ * <p>While it has readers, it logs its clock's reading once a period for all of them. Every prepare later in the log, under any leader,
  * has a higher timestamp, so only the undecided prepares before it can still commit below. The
  * resolved timestamp therefore follows from the applied log alone, and a deposed leader's merely
  * stops. See journal/decisions/change-feed.md.
  */
 public final class FeedService implements LeaderComponent {
-  /** Bounds the log entries that any number of readers cause. */
+  /** Bounds the log entries that any number of requests for the status cause. */
   private static final long MIN_CLOSE_INTERVAL_MS = 25;
+
+  /** Each consumer gets one push a period from each server. */
+  private static final long PERIOD_MS = 50;
+
+  private static final long LARGE_CLUSTER_PERIOD_MS = 100;
+  private static final int MIN_LARGE_SERVER_COUNT = 50;
 
   /** After this wait for the log, a reader is sent to look for another leader. */
   private static final long WAIT_TIMEOUT_MS = 1000;
@@ -64,9 +70,18 @@ public final class FeedService implements LeaderComponent {
   private final ShardState state;
   private final FeedLog feed;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  
+  /** The reads that have reached {@link #publishedTimestamp}. */
+  private final ArrayDeque<Waiter> idleReads = new ArrayDeque<>();
+
   private final Interval closeInterval = new Interval(MIN_CLOSE_INTERVAL_MS);
   private final Set<TxnId> describedEarlierPrepares = new HashSet<>();
   private long readerDeadlineMs = Long.MIN_VALUE;
+  
+  /** The resolved timestamp when this leader's last reading of its clock was applied. */
+  private long publishedTimestamp;
+
+  private boolean isPeriodScheduled;
   private long proposedCommandCount;
   private long appliedCommandCount;
   private int unappliedSettingCount;
@@ -164,8 +179,7 @@ public final class FeedService implements LeaderComponent {
 
   public void handleRequest(FeedRequest request, Consumer<Reply> onReply) {
     readerDeadlineMs = environment.loop.getMonotonicMs() + READER_TIMEOUT_MS;
-    hasStalledReader |= request instanceof FeedRequest.Read read && read.isStalled();
-    if (waiters.size() == MAX_WAITING_REQUESTS) {
+    if (waiters.size() + idleReads.size() == MAX_WAITING_REQUESTS) {
       onReply.accept(OVERLOADED);
       return;
     }
@@ -189,19 +203,51 @@ public final class FeedService implements LeaderComponent {
         return;
       }
       proposeRetention(lease.leaseId(), lease.isHeld() ? FeedRequest.LEASE_DURATION_MS : 0);
+    } else if (request instanceof FeedRequest.Read read) {
+      recordReader(read);
     } else {
       closeTimestampIfDue();
     }
-    if (request instanceof FeedRequest.Read read) {
-      renewLeaseIfDue(read.leaseId(), read.savedTimestamp());
-    }
-    waiters.add(
-        new Waiter(
-            request,
-            onReply,
-            proposedCommandCount,
-            environment.loop.getMonotonicMs() + WAIT_TIMEOUT_MS));
+    boolean isIdle =
+        request instanceof FeedRequest.Read read
+            && feed.canServe(read)
+            && read.after().getCompleteTimestamp() >= publishedTimestamp;
+    long deadlineMs = environment.loop.getMonotonicMs() + WAIT_TIMEOUT_MS;
+    (isIdle ? idleReads : waiters)
+        .add(new Waiter(request, onReply, proposedCommandCount, deadlineMs));
     answerWaiters();
+  }
+
+  private void recordReader(FeedRequest.Read read) {
+    hasStalledReader |= read.isStalled();
+    if (read.deliveredTimestamp() > 0) {
+      environment.feedMetrics.recordLag(
+          environment.clock.readTimeMicros() - read.deliveredTimestamp());
+    }
+    if (!isPeriodScheduled) {
+      startPeriod();
+    }
+    renewLeaseIfDue(read.leaseId(), read.savedTimestamp());
+  }
+
+  /**
+   * Periods end at multiples of the cluster's time. So a loop's shards share one fsync, a server's
+   * shards share one push, and no shard's resolved timestamp is a period behind another's.
+   */
+  private void startPeriod() {
+    isPeriodScheduled = hasReaders() && !log.isClosed();
+    if (isPeriodScheduled) {
+      closeTimestamp();
+      long periodMs =
+          environment.router.getClusterMap().servers().size() < MIN_LARGE_SERVER_COUNT
+              ? PERIOD_MS
+              : LARGE_CLUSTER_PERIOD_MS;
+      long delayMs =
+          periodMs - Math.floorMod(environment.clock.getPhysicalMicros() / 1000, periodMs);
+      // A timer that fires just before its multiple must not start two periods.
+      environment.loop.schedule(
+          delayMs < periodMs / 4 ? delayMs + periodMs : delayMs, this::startPeriod);
+    }
   }
 
   /**
@@ -214,13 +260,28 @@ public final class FeedService implements LeaderComponent {
   }
 
   private void closeTimestampIfDue() {
-    if (feed.isRecording()
-        && appliedCommandCount == proposedCommandCount
-        && closeInterval.tryStart(environment.loop.getMonotonicMs())) {
+    if (canCloseTimestamp() && closeInterval.tryStart(environment.loop.getMonotonicMs())) {
+      closeTimestamp();
+    }
+  }
+
+  private boolean canCloseTimestamp() {
+    return feed.isRecording() && appliedCommandCount == proposedCommandCount;
+  }
+
+  private void closeTimestamp() {
+    if (canCloseTimestamp()) {
       proposeCommand(
           new ShardCommand.CloseTimestamp(environment.clock.nextTimestamp(), hasStalledReader),
-          () -> {});
+          this::publishTimestamp);
       hasStalledReader = false;
+    }
+  }
+
+  private void publishTimestamp() {
+    publishedTimestamp = state.createFeedStatus().resolvedTimestamp();
+    while (!idleReads.isEmpty()) {
+      answerWaiter(idleReads.remove());
     }
   }
 
@@ -235,10 +296,7 @@ public final class FeedService implements LeaderComponent {
 
   @Override
   public void tick() {
-    while (!waiters.isEmpty()
-        && waiters.element().deadlineMs() <= environment.loop.getMonotonicMs()) {
-      waiters.remove().onReply().accept(NO_LEADER);
-    }
+    redirectWaiters(environment.loop.getMonotonicMs());
     if (feed.isRecording()) {
       for (long leaseId : feed.getLeaseIds()) {
         // The last read may have been a whole renewal interval after the last renewal.
@@ -251,8 +309,19 @@ public final class FeedService implements LeaderComponent {
 
   @Override
   public void close() {
-    waiters.forEach(waiter -> waiter.onReply().accept(NO_LEADER));
-    waiters.clear();
+    redirectWaiters(Long.MAX_VALUE);
+  }
+
+  /** Sends the requests whose deadline is at most {@code timeMs} to look for another leader. */
+  private void redirectWaiters(long timeMs) {
+    redirectWaiters(waiters, timeMs);
+    redirectWaiters(idleReads, timeMs);
+  }
+
+  private static void redirectWaiters(ArrayDeque<Waiter> queue, long timeMs) {
+    while (!queue.isEmpty() && queue.element().deadlineMs() <= timeMs) {
+      queue.remove().onReply().accept(NO_LEADER);
+    }
   }
 
   /** Returns whether the lease exists, is not being changed, and was renewed that long ago. */
@@ -285,13 +354,16 @@ public final class FeedService implements LeaderComponent {
 
   private void answerWaiters() {
     while (!waiters.isEmpty() && waiters.element().commandCount() <= appliedCommandCount) {
-      Waiter waiter = waiters.remove();
-      if (!(waiter.request() instanceof FeedRequest.Read read)) {
-        waiter.onReply().accept(createReply(state.createFeedStatus(), null));
-      } else if (!environment.feedReads.trySubmit(
-          onEnded -> readPage(read, waiter.onReply().andThen(reply -> onEnded.run())))) {
-        waiter.onReply().accept(OVERLOADED);
-      }
+      answerWaiter(waiters.remove());
+    }
+  }
+
+  private void answerWaiter(Waiter waiter) {
+    if (!(waiter.request() instanceof FeedRequest.Read read)) {
+      waiter.onReply().accept(createReply(state.createFeedStatus(), null));
+    } else if (!environment.feedReads.trySubmit(
+        onEnded -> readPage(read, waiter.onReply().andThen(reply -> onEnded.run())))) {
+      waiter.onReply().accept(OVERLOADED);
     }
   }
 
@@ -302,7 +374,12 @@ public final class FeedService implements LeaderComponent {
       onReply.accept(NO_LEADER);
     } else if (feed.canServe(read)) {
       feed.readPage(
-          read, status.resolvedTimestamp(), page -> onReply.accept(createReply(status, page)));
+          read,
+          status.resolvedTimestamp(),
+          page -> {
+            environment.feedMetrics.recordPage(page.computeSizeBytes());
+            onReply.accept(createReply(status, page));
+          });
     } else {
       onReply.accept(createReply(status, null));
     }
