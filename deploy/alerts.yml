@@ -104,6 +104,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses writes until disk space is freed."
+      - alert: ProbeKvFeedLag
+        expr: max without (loop, instance) (probekv_feed_lag_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A consumer of the change feed, or a continuous backup, is over a minute behind."
       - alert: ProbeKvCertificateExpiring
         expr: probekv_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 0m

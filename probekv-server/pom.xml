@@ -23,6 +23,10 @@
       <artifactId>probekv-transport</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.probekv</groupId>
+      <artifactId>probekv-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
     </dependency>

@@ -1,7 +1,6 @@
 package io.probekv.client;
 
 import java.util.function.Consumer;
-import io.probekv.server.net.Listener;
 import io.probekv.protocol.client.Request;
 import io.probekv.client.internal.FeedTransport;
 import io.probekv.protocol.ErrorCode;

@@ -96,7 +96,7 @@ final class LayeringTest {
         .whereLayer("client")
         .mayOnlyAccessLayers("protocol", "transport")
         .whereLayer("server")
-        .mayOnlyAccessLayers("protocol", "core", "resp", "transport")
+        .mayOnlyAccessLayers("protocol", "core", "resp", "transport", "client")
         .whereLayer("bench")
         .mayOnlyAccessLayers("protocol", "transport", "client")
         .check(CLASSES);

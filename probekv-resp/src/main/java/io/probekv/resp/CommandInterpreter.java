@@ -1,5 +1,6 @@
 package io.probekv.resp;
 
+import io.probekv.resp.feed.FeedRead;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.RequestException;
 import io.probekv.resp.attempt.ClientIdentity;
@@ -107,6 +108,9 @@ public final class CommandInterpreter {
     }
     if (name.equals("SCAN")) {
       return new Job.Scan(client, new KeyScan(new ArgumentReader(command)));
+    }
+    if (name.equals("FEED.READ")) {
+      return new Job.ReadFeed(client, FeedRead.parseArguments(new ArgumentReader(command)));
     }
     if (name.equals("TIME")) {
       new ArgumentReader(command).requireEnd();

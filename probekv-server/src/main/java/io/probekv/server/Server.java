@@ -1,5 +1,7 @@
 package io.probekv.server;
 
+import io.probekv.server.feed.FeedReads;
+import io.probekv.server.client.LocalClient;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.probekv.core.node.Node;
@@ -235,6 +237,10 @@ public final class Server {
               monitor.checkMembership(map, assignment.serverId());
               openedStorage.getShardSizes().selectShards(map, assignment.serverId());
             });
+    LocalClient localClient =
+        new LocalClient(
+            settings.advertisedAddress(), assignment.map().clusterId(), settings.tlsDirectory());
+    FeedReads feedReads = new FeedReads(localClient);
     // All nodes exist before any starts, and all have started before any loop ends its turn.
     Phaser barrier = new Phaser(loops.size() + 1);
     for (LoopContext context : loops) {
@@ -260,6 +266,7 @@ public final class Server {
             barrier.arriveAndAwaitAdvance();
             loop.attachReceiver(respPipelines.get(loop.getLoopIndex()).attachNode(node));
             loop.attachClusterVersion(node::getClusterVersion);
+            respPipelines.get(loop.getLoopIndex()).attachFeed(feedReads);
             loop.attachPrefetcher(node.getShardHost()::prefetchKeys);
             node.start();
             if (loop.getLoopIndex() == 0) {

@@ -13,9 +13,9 @@ public final class ProbeKvChangeFeed implements ChangeFeed {
   private final ProbeKvClient client;
   private final Subscription subscription;
 
-  public ProbeKvChangeFeed(ProbeKvClient client) {
+  public ProbeKvChangeFeed(ProbeKvClient client, int partitionIndex, int partitionCount) {
     this.client = client;
-    subscription = client.subscribe(FeedOptions.DEFAULT.withPrefix(Namespace.BENCH.formatKey("")));
+    subscription = client.subscribe(FeedOptions.DEFAULT.withPrefix(Namespace.BENCH.formatKey("")).withPartition(partitionIndex, partitionCount));
   }
 
   @Override

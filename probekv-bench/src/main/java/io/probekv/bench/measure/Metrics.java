@@ -30,7 +30,7 @@ public final class Metrics {
   /** For each batch of the change feed, the time from its first commit until it was checked. */
   public static final String FEED_LAG = "feed_lag";
 
-  /** The time that the feed's consumer spent on batches, rather than waiting for them. */
+  /** The mean time that the threads of the feed's consumer spent on batches. */
   public static final String FEED_BUSY_MICROS = "feed_busy_us";
 
   /** For a sample of arrivals, the time until the client could start their transaction. */

@@ -76,8 +76,8 @@ final class Audit {
   }
 
   /** Call before the first payment, if this is the only machine. */
-  FeedConsumer startFeedConsumer(ChangeFeed feed, Ledger ledger) {
-    feedConsumer = new FeedConsumer(feed, accounts, ledger, initialBalances);
+  FeedConsumer startFeedConsumer(List<ChangeFeed> partitions, Ledger ledger) {
+ feedConsumer = new FeedConsumer(partitions, accounts, ledger, initialBalances);
     return feedConsumer;
   }
 

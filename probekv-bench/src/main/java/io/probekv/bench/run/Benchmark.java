@@ -41,7 +41,7 @@ public final class Benchmark {
   private final ScheduleRunner runner;
   private final ResultLog resultLog;
   private @Nullable RunRecorder lastRun;
-  private @Nullable Supplier<ChangeFeed> feedOpener;
+  private @Nullable Supplier<List<ChangeFeed>> feedOpener;
 
   /** What a machine reports so that a mismatch is found before the load. */
   public record SharedSettings(String text) {}
@@ -70,8 +70,8 @@ public final class Benchmark {
     return ledger;
   }
 
-  /** Consumes and audits the feed that {@code opener} returns after the load. Needs one machine. */
-  public void setFeedOpener(Supplier<ChangeFeed> opener) {
+  /** Audits the partitions of the feed that {@code opener} returns after the load. Needs one machine. */
+  public void setFeedOpener(Supplier<List<ChangeFeed>> opener) {
     feedOpener = opener;
   }
 

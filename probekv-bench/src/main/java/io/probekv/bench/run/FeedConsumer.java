@@ -1,5 +1,7 @@
 package io.probekv.bench.run;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import io.probekv.bench.driver.Accounts;
 import io.probekv.bench.driver.ChangeFeed;
 import io.probekv.bench.measure.Metrics;
@@ -14,29 +16,43 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The thread that reads the change feed during a benchmark, and passes it to a replay. */
+/**
+ * The threads that read the change feed during a benchmark, and pass it to a replay. Those of one
+ * subscription take turns to poll it.
+ */
 final class FeedConsumer {
   private static final long CATCH_UP_TIMEOUT_SECONDS = 180;
-  private final ChangeFeed feed;
+  private static final int MIN_THREAD_COUNT = 4;
+
+  private final List<ChangeFeed> partitions;
   private final Ledger ledger;
   private final FeedReplay replay;
+  private final int threadCount;
+
+  /** Each element is guarded by its partition. */
+  private final long[] resolvedTimestamps;
+
   private final CompletableFuture<?> completion;
   private volatile long endTimestamp = Long.MAX_VALUE;
+  private volatile boolean hasFailed;
   private volatile @Nullable RunRecorder recorder;
 
-  /** Call before the first payment. The consumer closes {@code feed}. */
-  FeedConsumer(ChangeFeed feed, Accounts accounts, Ledger ledger, long[] initialBalances) {
-    this.feed = feed;
+  /** Call before the first payment. The consumer closes {@code partitions}. */
+  FeedConsumer(
+      List<ChangeFeed> partitions, Accounts accounts, Ledger ledger, long[] initialBalances) {
+    this.partitions = partitions;
     this.ledger = ledger;
-    replay = new FeedReplay(accounts, ledger, initialBalances, feed.readTimestamp());
+    long startTimestamp = partitions.get(0).readTimestamp();
+    replay = new FeedReplay(accounts, ledger, initialBalances, startTimestamp, partitions.size());
+    threadCount = Math.max(MIN_THREAD_COUNT, partitions.size());
+    resolvedTimestamps = new long[partitions.size()];
+    Arrays.fill(resolvedTimestamps, FeedReplay.BEFORE_FIRST_BATCH);
     completion =
-        CompletableFuture.runAsync(
-            this::consumeFeed,
-            task -> {
-              Thread thread = new Thread(task, "bench-feed-consumer");
-              thread.setDaemon(true);
-              thread.start();
-            });
+        CompletableFuture.allOf(
+                IntStream.range(0, threadCount)
+                    .mapToObj(index -> startThread(index % partitions.size()))
+                    .toArray(CompletableFuture<?>[]::new))
+            .whenComplete((unused, error) -> partitions.forEach(ChangeFeed::close));
   }
 
   /** Records the consumer's lag in {@code value} from now on. */
@@ -46,7 +62,7 @@ final class FeedConsumer {
 
   /** Waits until the replay has every commit so far, and ends the consumer. */
   void awaitCommits() {
-    endTimestamp = feed.readTimestamp();
+    endTimestamp = partitions.get(0).readTimestamp();
     try {
       completion.orTimeout(CATCH_UP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
     } catch (CompletionException e) {
@@ -59,22 +75,48 @@ final class FeedConsumer {
     replay.checkBalances(expected);
   }
 
-  private void consumeFeed() {
-    try (feed) {
+  private CompletableFuture<?> startThread(int partitionIndex) {
+    return CompletableFuture.runAsync(
+            () -> consumePartition(partitionIndex),
+            task -> {
+              Thread thread = new Thread(task, "bench-feed-consumer");
+              thread.setDaemon(true);
+              thread.start();
+            })
+        .whenComplete(
+            (unused, error) -> {
+              if (error != null) {
+                hasFailed = true;
+              }
+            });
+  }
+
+  private void consumePartition(int index) {
+    while (!hasFailed) {
+      long afterTimestamp;
       FeedBatch batch;
-      do {
-        batch = feed.pollBatch();
-        long startNanos = System.nanoTime();
-        List<FeedCommit> commits = batch.listCommits();
-        replay.applyBatch(commits, batch.getResolvedTimestamp());
-        RunRecorder current = recorder;
-        if (current != null && !commits.isEmpty()) {
-          long lagMicros = 1000 * System.currentTimeMillis() - commits.get(0).timestamp();
-          current.recordDuration(Metrics.FEED_LAG, startNanos, 1000 * lagMicros);
-          current.addStepCount(
-              Metrics.FEED_BUSY_MICROS, startNanos, (System.nanoTime() - startNanos) / 1000);
+      synchronized (partitions.get(index)) {
+        afterTimestamp = resolvedTimestamps[index];
+        if (afterTimestamp >= endTimestamp) {
+          return;
         }
-      } while (batch.getResolvedTimestamp() < endTimestamp);
+        batch = partitions.get(index).pollBatch();
+        resolvedTimestamps[index] = Math.max(afterTimestamp, batch.getResolvedTimestamp());
+      }
+      checkBatch(index, afterTimestamp, batch);
+    }
+  }
+
+  private void checkBatch(int partitionIndex, long afterTimestamp, FeedBatch batch) {
+    long startNanos = System.nanoTime();
+    List<FeedCommit> commits = batch.listCommits();
+    replay.addBatch(partitionIndex, afterTimestamp, commits, batch.getResolvedTimestamp());
+    RunRecorder current = recorder;
+    if (current != null && !commits.isEmpty()) {
+      long lagMicros = 1000 * System.currentTimeMillis() - commits.get(0).timestamp();
+      current.recordDuration(Metrics.FEED_LAG, startNanos, 1000 * lagMicros);
+      long busyMicros = (System.nanoTime() - startNanos) / 1000;
+      current.addStepCount(Metrics.FEED_BUSY_MICROS, startNanos, busyMicros / threadCount);
     }
   }
 }

@@ -156,7 +156,7 @@ class AuditTest {
             true);
     Ledger ledger = new Ledger(ACCOUNTS);
     if (mix.api() == PaymentApi.IDEMPOTENT) {
-      audit.startFeedConsumer(target.getFeed(), ledger);
+      audit.startFeedConsumer(List.of(target.getFeed()), ledger);
     }
     PaymentWorkload workload =
         new PaymentWorkload(target, new PaymentFactory(mix, 1), ledger, false);

@@ -53,6 +53,12 @@ final class TargetOptions {
   boolean disablesSharing;
 
   @Option(
+      names = "--feed-partitions",
+      paramLabel = "N",
+      description = "Consumers that share the change feed of payments-production (default: 1).")
+  int feedPartitionCount = 1;
+
+  @Option(
       names = "--postgres-url",
       paramLabel = "URL",
       description = "JDBC URL. The load replaces the schema probekv_bench.")
@@ -100,7 +106,8 @@ final class TargetOptions {
     resolveConnectionCount();
     OptionChecks.requireRange("--resp-shared-connections", sharedConnectionCount, 0, 1_000);
     resolveThreadCount();
-    OptionChecks.requireRange("--postgres-deadlock-timeout-ms", deadlockTimeoutMs, 0, 60_000);
+ OptionChecks.requireRange("--feed-partitions", feedPartitionCount, 1, 64);
+ OptionChecks.requireRange("--postgres-deadlock-timeout-ms", deadlockTimeoutMs, 0, 60_000);
     if (kind == Kind.POSTGRES
         ? !postgresUrl.startsWith("jdbc:postgresql:")
         : !postgresUrl.isEmpty()) {

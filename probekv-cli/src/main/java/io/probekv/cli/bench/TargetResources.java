@@ -1,5 +1,6 @@
 package io.probekv.cli.bench;
 
+import java.util.stream.IntStream;
 import io.probekv.bench.driver.Accounts;
 import io.probekv.bench.driver.ChangeFeed;
 import io.probekv.bench.driver.KeyValueTarget;
@@ -57,9 +58,13 @@ final class TargetResources implements AutoCloseable {
     return connectClient(options.resolveThreadCount());
   }
 
-  /** Returns a subscription on a client of its own, as a separate consumer would have. */
-  ChangeFeed openChangeFeed() {
-    return new ProbeKvChangeFeed(connectClient(1));
+  /** Returns each partition's subscription on a client of its own, as a consumer would have. */
+  List<ChangeFeed> openChangeFeed() {
+    int partitionCount = options.feedPartitionCount;
+    return IntStream.range(0, partitionCount)
+        .<ChangeFeed>mapToObj(
+            index -> new ProbeKvChangeFeed(connectClient(1), index, partitionCount))
+        .toList();
   }
 
   private ProbeKvClient connectClient(int threadCount) {

@@ -1,5 +1,7 @@
 package io.probekv.cli.feed;
 
+import java.io.BufferedOutputStream;
+import io.probekv.server.feed.FeedJsonWriter;
 import java.util.ArrayList;
 import java.util.List;
 import io.probekv.cli.common.ConnectOptions;
@@ -66,7 +68,7 @@ public final class ChangesCommand implements Callable<Integer> {
             OutageRetries.retryUntilAvailable(connection::connectClient, warnings);
         Subscription subscription =
             OutageRetries.retryUntilAvailable(() -> client.subscribe(options), warnings);
-        FeedJsonWriter writer = new FeedJsonWriter(new FileOutputStream(FileDescriptor.out))) {
+        FeedJsonWriter writer = new FeedJsonWriter(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16))) {
       long printedTimestamp = 0;
       for (long timestamp = subscription.getStartCursor().timestamp(); ; ) {
         FeedBatch batch = pollBatch(subscription, timestamp, warnings);

@@ -25,10 +25,9 @@ import java.util.Set;
  * and in a cluster of version 2.
  */
 final class FeedFetcher {
-  /** The equal shares of all shards together, and likewise their extra credits. */
-  private static final int TOTAL_CREDIT_BYTES = 16 << 20;
+  static final int MIN_CREDIT_BYTES = 32 << 10;
 
-  private static final int MIN_CREDIT_BYTES = 32 << 10;
+  private static final int MAX_POOL_BYTES = 16 << 20;
 
   /** A shard returns extra credit after a stream in which it used less than one part in this. */
   private static final int UNUSED_CREDIT_DIVISOR = 8;
@@ -65,11 +64,19 @@ final class FeedFetcher {
   private final FeedTransport transport;
   private final Receiver receiver;
   private final Map<String, Leader> leadersByAddress = new HashMap<>();
+  
+  /** The equal shares of all shards together, and likewise their extra credits. */
+  private int poolBytes = MAX_POOL_BYTES;
+
   private int totalExtraCreditBytes;
 
   FeedFetcher(FeedTransport transport, Receiver receiver) {
     this.transport = transport;
     this.receiver = receiver;
+  }
+
+  void limitCredit(long totalBytes) {
+    poolBytes = (int) Math.min(MAX_POOL_BYTES, totalBytes / 2);
   }
 
   /** Is called periodically for every shard. */
@@ -104,7 +111,7 @@ final class FeedFetcher {
   }
 
   private int computeCreditBytes(ShardStream shard) {
-    int shareBytes = Math.max(MIN_CREDIT_BYTES, TOTAL_CREDIT_BYTES / receiver.getShardCount());
+    int shareBytes = Math.max(MIN_CREDIT_BYTES, poolBytes / receiver.getShardCount());
     return Math.min(FeedRequest.MAX_PAGE_BYTES, shareBytes + shard.extraCreditBytes);
   }
 
@@ -218,7 +225,7 @@ final class FeedFetcher {
           shard,
           Math.min(
               Math.min(creditBytes, FeedRequest.MAX_PAGE_BYTES - creditBytes),
-              TOTAL_CREDIT_BYTES - totalExtraCreditBytes));
+              Math.max(0, poolBytes - totalExtraCreditBytes)));
     }
     receiver.onResult(shard, result);
   }

@@ -92,6 +92,10 @@ final class FeedMerger implements FeedFetcher.Receiver {
     savedTimestamp = timestamp;
   }
 
+  void limitCredit(long totalBytes) {
+    fetcher.limitCredit(totalBytes);
+  }
+
   void startPoll(CompletableFuture<FeedBatch> poll, long timeoutMicros) {
     if (failure != null) {
       poll.completeExceptionally(failure);

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * The {@link Subscription}, which passes its calls to a {@link FeedMerger} on the client's loop.
  */
 public final class MergedSubscription implements Subscription {
+  /** No limit of the credit lowers a shard's below this. */
+  public static final int MIN_SHARD_CREDIT_BYTES = FeedFetcher.MIN_CREDIT_BYTES;
+
   private static final Duration MAX_POLL_TIMEOUT = Duration.ofDays(365);
 
   private final FeedTransport transport;
@@ -76,6 +79,11 @@ public final class MergedSubscription implements Subscription {
   /** Lets the subscription's lease drop the commits up to {@code timestamp}, within minutes. */
   public void confirmSaved(long timestamp) {
     merger.setSavedTimestamp(timestamp);
+  }
+
+  /** Lowers the bytes that all shards together may send ahead of the consumer. */
+  public void limitCredit(long totalBytes) {
+    transport.execute(() -> merger.limitCredit(totalBytes));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.probekv.resp.command;
 
+import io.probekv.resp.feed.FeedRead;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Operation;
 import io.probekv.protocol.client.Reply;
@@ -24,6 +25,9 @@ public sealed interface Job {
 
   /** The plain {@code SCAN}. */
   record Scan(ClientIdentity client, KeyScan scan) implements Job {}
+
+  /** {@code FEED.READ}. */
+  record ReadFeed(ClientIdentity client, FeedRead read) implements Job {}
 
   /** {@code TXN.BEGIN}. */
   record Begin(ClientIdentity client, BeginOptions options) implements Job {}

@@ -23,7 +23,7 @@ final class CommandMetrics {
   }
 
   void recordReply(JobEntry entry) {
-    if (entry.job instanceof Job.Immediate) {
+    if (entry.job instanceof Job.Immediate || entry.job instanceof Job.ReadFeed) {
       return;
     }
     long durationMicros = loop.getMonotonicMicros() - entry.arrivedAtMicros;

@@ -122,6 +122,10 @@ final class JobRunner {
       createExecutor(entry, block.client()).executeBlock(block.commands());
     } else if (entry.job instanceof Job.Scan scan) {
       createExecutor(entry, scan.client()).executeScan(scan.scan());
+    } else if (entry.job instanceof Job.ReadFeed feed) {
+      entry.cancelTask =
+          service.feedSource.startRead(
+              feed.client(), feed.read(), reply -> onReply.accept(entry, reply));
     } else if (entry.job instanceof Job.Begin begin) {
       long windowMs =
           entry.unreadMs.isEmpty()

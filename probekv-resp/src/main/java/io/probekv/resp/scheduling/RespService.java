@@ -1,5 +1,6 @@
 package io.probekv.resp.scheduling;
 
+import io.probekv.resp.feed.FeedSource;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.txn.Coordinator;
@@ -24,6 +25,7 @@ public final class RespService {
   private final TokenRouter tokenRouter;
 
   final CoordinatorAccess.Factory attempts;
+  FeedSource feedSource = FeedSource.NOT_STARTED;
 
   private @Nullable ShardRouter router;
 
@@ -57,6 +59,10 @@ public final class RespService {
       throw new RequestException(Coordinator.NOT_STARTED.code(), Coordinator.NOT_STARTED.message());
     }
     return router;
+  }
+
+  public void setFeedSource(FeedSource source) {
+    feedSource = source;
   }
 
   public Loop getLoop() {

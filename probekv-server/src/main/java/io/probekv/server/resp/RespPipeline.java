@@ -1,5 +1,6 @@
 package io.probekv.server.resp;
 
+import io.probekv.server.feed.FeedReads;
 import io.netty.channel.ChannelPipeline;
 import io.probekv.core.node.Node;
 import io.probekv.protocol.peer.TokenMessage;
@@ -53,6 +54,14 @@ public final class RespPipeline {
         node.handleMessage(senderId, message);
       }
     };
+  }
+
+  /** Serves {@code FEED.READ} from now on. Is called on the loop. */
+  public void attachFeed(FeedReads reads) {
+    service.setFeedSource(
+        (client, read, onReply) ->
+            reads.startRead(
+                client, read, service.getAgeClock().getAsLong(), reply -> context.getLoop().execute(() -> onReply.accept(reply))));
   }
 
   private boolean isMember(int serverId) {

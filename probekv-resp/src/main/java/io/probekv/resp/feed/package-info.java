@@ -1,0 +1,2 @@
+/** The command that reads the change feed. */
+package io.probekv.resp.feed;

@@ -1,0 +1,118 @@
+package io.probekv.server.feed;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import io.probekv.resp.attempt.ClientIdentity;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import io.probekv.client.feed.FeedBatch;
+import io.probekv.client.feed.FeedCommit;
+import io.probekv.client.feed.FeedCursor;
+import io.probekv.protocol.feed.FeedFilter;
+import io.probekv.protocol.KeyView;
+import java.util.List;
+import io.probekv.client.internal.MergedSubscription;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import io.probekv.resp.codec.RespValue;
+import io.probekv.client.feed.Subscription;
+
+/**
+ * A subscription that successive {@code FEED.READ} commands share while each continues from the
+ * cursor of the previous one. It is used on one thread.
+ */
+final class FeedSession {
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A reply ends at the first new timestamp beyond this size. */
+  private static final int TARGET_REPLY_BYTES = 1 << 20;
+
+  final MergedSubscription subscription;
+  private final FeedFilter filter;
+  private final Predicate<KeyView> isVisible;
+  private final String user;
+
+  /** The commits after {@link #cursor} and up to {@link #resolvedTimestamp}. */
+  private final ArrayDeque<FeedCommit> commits = new ArrayDeque<>();
+
+  private FeedCursor cursor;
+  private long resolvedTimestamp;
+  private @Nullable CompletableFuture<?> poll;
+
+  FeedSession(Subscription subscription, FeedFilter filter, ClientIdentity client) {
+    this.subscription = (MergedSubscription) subscription;
+    this.filter = filter;
+    user = client.user();
+    isVisible = key -> true;
+    cursor = subscription.getStartCursor();
+    resolvedTimestamp = cursor.timestamp();
+  }
+
+  boolean canContinue(ClientIdentity client, FeedFilter otherFilter, FeedCursor otherCursor) {
+    return cursor.equals(otherCursor) && filter.equals(otherFilter) && user.equals(client.user());
+  }
+
+  boolean hasCommits() {
+    return !commits.isEmpty();
+  }
+
+  long getResolvedTimestamp() {
+    return resolvedTimestamp;
+  }
+
+  /** Returns a future that completes on {@code executor} once the next batch has been added. */
+  CompletableFuture<?> pollBatch(Executor executor) {
+    if (poll == null || (poll.isDone() && !poll.isCompletedExceptionally())) {
+      poll = subscription.pollAsync(POLL_TIMEOUT).thenAcceptAsync(this::addBatch, executor);
+    }
+    return poll;
+  }
+
+  private void addBatch(FeedBatch batch) {
+    for (FeedCommit commit : batch.listCommits()) {
+      commit.writes().removeIf(write -> !isVisible.test(write.key()));
+      if (!commit.writes().isEmpty()) {
+        commits.add(commit);
+      }
+    }
+    resolvedTimestamp = batch.getResolvedTimestamp();
+  }
+
+  /**
+   * Removes up to {@code maxCount} commits, and returns the reply. A cursor cannot separate commits
+   * with one timestamp, so the first of those groups is returned whole.
+   */
+  RespValue takeReply(int maxCount) {
+    List<RespValue> lines = new ArrayList<>();
+    long sizeBytes = 0;
+    while (!commits.isEmpty() && sizeBytes < TARGET_REPLY_BYTES) {
+      int groupCount = countFirstGroup();
+      if (!lines.isEmpty() && lines.size() + groupCount > maxCount) {
+        break;
+      }
+      for (int i = 0; i < groupCount; i++) {
+        byte[] line = FeedJsonWriter.encodeCommit(commits.remove());
+        lines.add(new RespValue.BulkString(line));
+        sizeBytes += line.length;
+      }
+    }
+    cursor =
+        new FeedCursor(
+            cursor.clusterId(),
+            commits.isEmpty() ? resolvedTimestamp : commits.element().timestamp() - 1);
+    return new RespValue.Aggregate(
+        List.of(RespValue.encodeText(cursor.toString()), new RespValue.Aggregate(lines)));
+  }
+
+  private int countFirstGroup() {
+    int count = 0;
+    for (FeedCommit commit : commits) {
+      if (commit.timestamp() != commits.element().timestamp()) {
+        break;
+      }
+      count++;
+    }
+    return count;
+  }
+}
