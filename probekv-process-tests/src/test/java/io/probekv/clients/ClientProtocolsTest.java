@@ -61,4 +61,11 @@ class ClientProtocolsTest {
       super(sharedCluster);
     }
   }
+
+  @Nested
+  class FeedRead extends FeedReadScenarios {
+    FeedRead() {
+      super(sharedCluster);
+    }
+  }
 }

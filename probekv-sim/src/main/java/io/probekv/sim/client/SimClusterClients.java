@@ -15,6 +15,7 @@ public final class SimClusterClients {
   private final SimCluster cluster;
   private final SimLoop clientLoop;
   private int unreachableServerId;
+  private long requestCount;
 
   public SimClusterClients(SimCluster cluster) {
     this.cluster = cluster;
@@ -28,6 +29,11 @@ public final class SimClusterClients {
   /** Refuses the clients' new connections to {@code serverId}, or to none if it is 0. */
   public void setUnreachableServer(int serverId) {
     unreachableServerId = serverId;
+  }
+
+  /** Returns how many requests all clients have sent. */
+  public long getRequestCount() {
+    return requestCount;
   }
 
   /** Runs the simulation until {@code call} ends, and returns its result or throws its failure. */
@@ -48,7 +54,8 @@ public final class SimClusterClients {
     return new SimClient.Link() {
       @Override
       public void sendRequest(long requestId, Request request) {
-        connection.sendRequest(
+        requestCount++;
+ connection.sendRequest(
             request,
             reply ->
                 clientLoop.submitTask(
