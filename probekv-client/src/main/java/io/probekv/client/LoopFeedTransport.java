@@ -1,12 +1,11 @@
 package io.probekv.client;
 
-import java.util.function.Consumer;
-import io.probekv.protocol.client.Request;
 import io.probekv.client.internal.FeedTransport;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
@@ -15,6 +14,7 @@ import io.probekv.transport.Connection;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,21 +1,22 @@
 package io.probekv.clients;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.CompletableFuture;
-import redis.clients.jedis.DefaultJedisClientConfig;
-import java.time.Duration;
-import io.probekv.client.feed.FeedCursor;
-import redis.clients.jedis.HostAndPort;
-import redis.clients.jedis.Jedis;
-import java.util.List;
-import io.probekv.cli.cluster.LocalCluster;
-import io.probekv.client.ProbeKvClient;
-import redis.clients.jedis.util.SafeEncoder;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.probekv.cli.cluster.LocalCluster;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.feed.FeedCursor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.util.SafeEncoder;
 
 /** {@code FEED.READ} through Jedis, a stock Redis client. */
 abstract class FeedReadScenarios {

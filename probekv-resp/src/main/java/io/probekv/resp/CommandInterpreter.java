@@ -1,6 +1,5 @@
 package io.probekv.resp;
 
-import io.probekv.resp.feed.FeedRead;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.RequestException;
 import io.probekv.resp.attempt.ClientIdentity;
@@ -13,6 +12,7 @@ import io.probekv.resp.command.DataCommandParser;
 import io.probekv.resp.command.Job;
 import io.probekv.resp.command.SlotTable;
 import io.probekv.resp.command.TransactionCommandParser;
+import io.probekv.resp.feed.FeedRead;
 import io.probekv.resp.scan.KeyScan;
 import io.probekv.resp.scheduling.JobScheduler;
 import java.util.List;

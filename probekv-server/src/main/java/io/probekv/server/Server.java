@@ -1,7 +1,5 @@
 package io.probekv.server;
 
-import io.probekv.server.feed.FeedReads;
-import io.probekv.server.client.LocalClient;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.probekv.core.node.Node;
@@ -19,6 +17,8 @@ import io.probekv.server.bootstrap.AddressMonitor;
 import io.probekv.server.bootstrap.Assignment;
 import io.probekv.server.bootstrap.Bootstrapper;
 import io.probekv.server.bootstrap.JoinSettings;
+import io.probekv.server.client.LocalClient;
+import io.probekv.server.feed.FeedReads;
 import io.probekv.server.http.HttpEndpoints;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.loop.ServerLoop;

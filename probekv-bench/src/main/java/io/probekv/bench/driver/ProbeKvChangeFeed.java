@@ -15,7 +15,11 @@ public final class ProbeKvChangeFeed implements ChangeFeed {
 
   public ProbeKvChangeFeed(ProbeKvClient client, int partitionIndex, int partitionCount) {
     this.client = client;
-    subscription = client.subscribe(FeedOptions.DEFAULT.withPrefix(Namespace.BENCH.formatKey("")).withPartition(partitionIndex, partitionCount));
+    subscription =
+        client.subscribe(
+            FeedOptions.DEFAULT
+                .withPrefix(Namespace.BENCH.formatKey(""))
+                .withPartition(partitionIndex, partitionCount));
   }
 
   @Override

@@ -1,12 +1,5 @@
 package io.probekv.bench.payments;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Map;
-import java.util.stream.Stream;
 import io.probekv.bench.driver.Accounts;
 import io.probekv.bench.driver.Dataset;
 import io.probekv.bench.driver.RecordId;
@@ -14,7 +7,14 @@ import io.probekv.client.feed.FeedCommit;
 import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.IdempotentRequest;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Replays the change feed on a copy of the balances, checks that each commit is in order and whole,
@@ -189,6 +189,7 @@ public final class FeedReplay {
   }
 
   private void recordViolation(String commitId, long timestamp, String description) {
- ledger.recordViolation("the feed's commit " + commitId + " at " + timestamp + " " + description);
+    ledger.recordViolation(
+        "the feed's commit " + commitId + " at " + timestamp + " " + description);
   }
 }

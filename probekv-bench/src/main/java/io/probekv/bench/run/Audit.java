@@ -77,7 +77,7 @@ final class Audit {
 
   /** Call before the first payment, if this is the only machine. */
   FeedConsumer startFeedConsumer(List<ChangeFeed> partitions, Ledger ledger) {
- feedConsumer = new FeedConsumer(partitions, accounts, ledger, initialBalances);
+    feedConsumer = new FeedConsumer(partitions, accounts, ledger, initialBalances);
     return feedConsumer;
   }
 

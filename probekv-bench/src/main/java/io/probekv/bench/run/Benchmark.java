@@ -70,7 +70,10 @@ public final class Benchmark {
     return ledger;
   }
 
-  /** Audits the partitions of the feed that {@code opener} returns after the load. Needs one machine. */
+  /**
+   * Audits the partitions of the feed that {@code opener} returns after the load. Needs one
+   * machine.
+   */
   public void setFeedOpener(Supplier<List<ChangeFeed>> opener) {
     feedOpener = opener;
   }

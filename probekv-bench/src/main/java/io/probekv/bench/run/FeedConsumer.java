@@ -1,7 +1,5 @@
 package io.probekv.bench.run;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import io.probekv.bench.driver.Accounts;
 import io.probekv.bench.driver.ChangeFeed;
 import io.probekv.bench.measure.Metrics;
@@ -10,10 +8,12 @@ import io.probekv.bench.payments.FeedReplay;
 import io.probekv.bench.payments.Ledger;
 import io.probekv.client.feed.FeedBatch;
 import io.probekv.client.feed.FeedCommit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

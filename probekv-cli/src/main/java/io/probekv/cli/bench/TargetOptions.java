@@ -106,8 +106,8 @@ final class TargetOptions {
     resolveConnectionCount();
     OptionChecks.requireRange("--resp-shared-connections", sharedConnectionCount, 0, 1_000);
     resolveThreadCount();
- OptionChecks.requireRange("--feed-partitions", feedPartitionCount, 1, 64);
- OptionChecks.requireRange("--postgres-deadlock-timeout-ms", deadlockTimeoutMs, 0, 60_000);
+    OptionChecks.requireRange("--feed-partitions", feedPartitionCount, 1, 64);
+    OptionChecks.requireRange("--postgres-deadlock-timeout-ms", deadlockTimeoutMs, 0, 60_000);
     if (kind == Kind.POSTGRES
         ? !postgresUrl.startsWith("jdbc:postgresql:")
         : !postgresUrl.isEmpty()) {

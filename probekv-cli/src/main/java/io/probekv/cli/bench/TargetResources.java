@@ -1,6 +1,5 @@
 package io.probekv.cli.bench;
 
-import java.util.stream.IntStream;
 import io.probekv.bench.driver.Accounts;
 import io.probekv.bench.driver.ChangeFeed;
 import io.probekv.bench.driver.KeyValueTarget;
@@ -28,6 +27,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the connections of one benchmark. */

@@ -1,9 +1,5 @@
 package io.probekv.cli.feed;
 
-import java.io.BufferedOutputStream;
-import io.probekv.server.feed.FeedJsonWriter;
-import java.util.ArrayList;
-import java.util.List;
 import io.probekv.cli.common.ConnectOptions;
 import io.probekv.cli.common.OutageRetries;
 import io.probekv.client.ProbeKvClient;
@@ -13,11 +9,15 @@ import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.Subscription;
 import io.probekv.client.internal.EntryBatch;
 import io.probekv.protocol.Printable;
+import io.probekv.server.feed.FeedJsonWriter;
+import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
@@ -68,7 +68,9 @@ public final class ChangesCommand implements Callable<Integer> {
             OutageRetries.retryUntilAvailable(connection::connectClient, warnings);
         Subscription subscription =
             OutageRetries.retryUntilAvailable(() -> client.subscribe(options), warnings);
-        FeedJsonWriter writer = new FeedJsonWriter(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16))) {
+        FeedJsonWriter writer =
+            new FeedJsonWriter(
+                new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16))) {
       long printedTimestamp = 0;
       for (long timestamp = subscription.getStartCursor().timestamp(); ; ) {
         FeedBatch batch = pollBatch(subscription, timestamp, warnings);

@@ -1,9 +1,9 @@
 package io.probekv.client.feed;
 
-import java.util.List;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.feed.FeedFilter;
 import io.probekv.protocol.feed.FeedRequest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,21 +1,21 @@
 package io.probekv.client.internal;
 
-import java.util.ArrayList;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
-import io.probekv.transport.Connection;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.feed.FeedPosition;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
+import io.probekv.transport.Connection;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.probekv.protocol.client.Reply;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests the pages of a subscription, within each shard's credit.
@@ -64,7 +64,7 @@ final class FeedFetcher {
   private final FeedTransport transport;
   private final Receiver receiver;
   private final Map<String, Leader> leadersByAddress = new HashMap<>();
-  
+
   /** The equal shares of all shards together, and likewise their extra credits. */
   private int poolBytes = MAX_POOL_BYTES;
 

@@ -24,8 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges the entries of all shards. A transaction has one timestamp on all its shards, so
- * it is whole once every shard has been read that far. All methods run on the client's loop.
+ * Merges the entries of all shards. A transaction has one timestamp on all its shards, so it is
+ * whole once every shard has been read that far. All methods run on the client's loop.
  *
  * <p>Shards never merge, and a split's child commits only after all that its parent resolved before
  * the split. So a child's stream starts where its parent's was before it learned of the child.
@@ -45,10 +45,9 @@ final class FeedMerger implements FeedFetcher.Receiver {
   private final FeedFetcher fetcher;
   private final Map<Integer, ShardStream> streamsByFirstSlot = new TreeMap<>();
   private FeedCursor cursor;
-  
+
   /** The streams that are less than {@link #MIN_BATCH_MICROS} ahead of the cursor. */
   private int awaitedCount;
-
 
   private long progressMicros;
   private @Nullable CompletableFuture<FeedBatch> pendingPoll;

@@ -1,13 +1,13 @@
 package io.probekv.client.internal;
 
-import io.probekv.transport.Connection;
-import java.util.function.Consumer;
-import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
+import io.probekv.transport.Connection;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**

@@ -1,12 +1,12 @@
 package io.probekv.client.internal;
 
-import io.probekv.transport.Connection;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.feed.FeedStatus;
+import io.probekv.transport.Connection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

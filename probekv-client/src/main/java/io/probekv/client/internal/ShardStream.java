@@ -1,11 +1,11 @@
 package io.probekv.client.internal;
 
-import org.jspecify.annotations.Nullable;
 import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.FeedPosition;
 import io.probekv.protocol.feed.FeedReply;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a subscription has received from one shard and not yet delivered. */
 final class ShardStream {

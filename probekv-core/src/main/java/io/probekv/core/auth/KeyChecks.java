@@ -69,6 +69,7 @@ final class KeyChecks {
   private static boolean hasFilteredReply(Request request) {
     return request instanceof TxnRequest.Scan
         || request instanceof TxnRequest.LongScan
+        || request instanceof ClusterRequest.StreamFeed
         || (request instanceof ClusterRequest.Feed feed
             && (feed.request() instanceof FeedRequest.GetStatus
                 || feed.request() instanceof FeedRequest.Read

@@ -6,17 +6,13 @@ import io.probekv.protocol.DeadlockReport;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockReport;
-import io.probekv.protocol.Write;
-import io.probekv.protocol.WriteList;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
-import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.FeedReply;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,11 +77,17 @@ public final class ReplyFilter {
       return new Reply.Failure(failure.code(), cycle.toString(), failure.age(), cycle);
     }
     if (reply instanceof ClusterReply.Feed feed) {
-      return feed.reply() instanceof FeedReply.Redirect
-          ? feed
-          : feed.reply() instanceof FeedReply.Result result
-              ? new ClusterReply.Feed(filterFeed(result))
-              : createDenial(reply);
+      return new ClusterReply.Feed(filterFeed(feed.reply()));
+    }
+    if (reply instanceof ClusterReply.FeedPages push) {
+      return new ClusterReply.FeedPages(
+          push.pages().stream()
+              .map(
+                  page ->
+                      new ClusterReply.FeedPages.ShardPage(
+                          page.firstSlot(), filterFeed(page.reply())))
+              .toList(),
+          push.isLast());
     }
     return reply instanceof InspectReply report ? filterReport(report) : createDenial(reply);
   }
@@ -106,28 +108,10 @@ public final class ReplyFilter {
             + reply.getClass().getSimpleName());
   }
 
-  private FeedReply filterFeed(FeedReply.Result result) {
-    FeedReply.Page page = result.page();
-    if (page == null) {
-      return result;
-    }
-    List<FeedEntry> entries = new ArrayList<>();
-    for (FeedEntry entry : page.entries()) {
-      if (!(entry.decodeContent() instanceof FeedEntry.Writes content)) {
-        entries.add(entry);
-        continue;
-      }
-      List<Write> writes = selectAllowed(content.writes(), Write::key);
-      if (!writes.isEmpty()) {
-        entries.add(
-            FeedEntry.ofWrites(
-                entry.timestamp(),
-                entry.txnId(),
-                new FeedEntry.Writes(
-                    WriteList.copyOf(writes), content.elapsedTtlMs(), content.uncountedWaitMs())));
-      }
-    }
-    return new FeedReply.Result(result.status(), new FeedReply.Page(entries, page.end()));
+  private FeedReply filterFeed(FeedReply reply) {
+    return reply instanceof FeedReply.Result result && result.page() != null
+        ? new FeedReply.Result(result.status(), result.page().selectKeys(keys::allows))
+        : reply;
   }
 
   private Reply filterReport(InspectReply report) {

@@ -80,7 +80,7 @@ public enum Role {
             || request instanceof TxnRequest.KeepAlive
             || request instanceof TxnRequest.Ping
             || request instanceof ClusterRequest.GetMap
- || request instanceof ClusterRequest.StreamFeed
+            || request instanceof ClusterRequest.StreamFeed
         ? READ_ONLY
         : ADMIN;
   }

@@ -1,12 +1,10 @@
 package io.probekv.core.feed;
 
-import io.probekv.protocol.feed.EntryCursor;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.feed.EntryCursor;
 import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.wire.Codec;
-import io.probekv.protocol.wire.WireReader;
 import io.probekv.protocol.wire.WireWriter;
-import java.util.function.Consumer;
 
 /**
  * Encoded feed entries with close timestamps, in the order of their application. The stored form is

@@ -1,12 +1,12 @@
 package io.probekv.core.feed;
 
-import io.probekv.protocol.wire.WireReader;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import io.probekv.core.storage.StoreWriter;
 import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.WireReader;
 import io.probekv.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -19,6 +19,11 @@ import java.util.function.Predicate;
  * reader where it may stop.
  */
 final class FeedChunks {
+  private static final Codec<Chunk> CODEC = Codec.of(Chunk.class);
+
+  /** The stored form, which {@link ChunkBuffer} writes and reads without objects. */
+  private record Chunk(List<FeedEntry> entries) {}
+
   private final KeyRange range;
 
   FeedChunks(int shardId, String directory) {
@@ -51,7 +56,7 @@ final class FeedChunks {
     view.scan(
         range.withMinStart(encodeKey(timestamp)),
         (key, value) -> {
-          WireReader input = new WireReader(value);
+          WireReader input = CODEC.openBody(value);
           input.readVarInt(); // entryCount
           return visitor.test(
               new ChunkBuffer.Slice(value, input.getPosition(), input.getRemainingBytes()));

@@ -1,15 +1,15 @@
 package io.probekv.core.feed;
 
-import io.probekv.protocol.feed.EntryCursor;
-import io.probekv.protocol.feed.FeedFilter;
 import io.probekv.protocol.KeyView;
-import java.util.function.Predicate;
+import io.probekv.protocol.feed.EntryCursor;
 import io.probekv.protocol.feed.FeedEntry;
+import io.probekv.protocol.feed.FeedFilter;
 import io.probekv.protocol.feed.FeedPosition;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,7 +148,9 @@ final class FeedPageBuilder {
     if (selected.writes().isEmpty()) {
       return null;
     }
-    byte[] bytes = FeedEntry.ofWrites(cursor.getTimestamp(), cursor.getTxnId(), selected).encode();
+    byte[] bytes =
+        FeedEntry.encodeEntries(
+            List.of(FeedEntry.ofWrites(cursor.getTimestamp(), cursor.getTxnId(), selected)));
     return EncodedEntry.of(readFirstEntry(bytes, 0, bytes.length));
   }
 

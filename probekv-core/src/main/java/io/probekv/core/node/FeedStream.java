@@ -1,16 +1,16 @@
 package io.probekv.core.node;
 
-import java.util.ArrayList;
+import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
-import java.util.function.Consumer;
-import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
-import io.probekv.protocol.Limits;
+import java.util.ArrayList;
 import java.util.List;
-import io.probekv.core.runtime.Loop;
-import io.probekv.protocol.client.Reply;
+import java.util.function.Consumer;
 
 /**
  * Serves one {@link ClusterRequest.StreamFeed} on the loop of its connection. It keeps one read

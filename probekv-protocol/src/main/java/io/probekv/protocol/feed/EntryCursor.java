@@ -1,10 +1,10 @@
 package io.probekv.protocol.feed;
 
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import io.probekv.protocol.TxnId;
-import io.probekv.protocol.wire.WireReader;
 
 /** Reads consecutive encoded {@link FeedEntry} values without allocating. */
 public final class EntryCursor {

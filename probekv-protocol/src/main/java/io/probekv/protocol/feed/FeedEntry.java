@@ -1,8 +1,6 @@
 package io.probekv.protocol.feed;
 
 import io.probekv.protocol.KeyView;
-import java.util.function.Predicate;
-import io.probekv.protocol.wire.WireReader;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteCursor;
@@ -11,8 +9,10 @@ import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Since;
+import io.probekv.protocol.wire.WireReader;
 import io.probekv.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * One shard's part of a committed transaction, or an {@link IdlePeriod}. Shards and backups store
@@ -122,8 +122,10 @@ public record FeedEntry(@Fixed long timestamp, TxnId txnId, byte[] encodedConten
   }
 
   /** Returns the form that an {@link EntryCursor} reads. */
-  public byte[] encode() {
-    return CODEC.encode(this);
+  public static byte[] encodeEntries(List<FeedEntry> entries) {
+    WireWriter output = new WireWriter(0);
+    entries.forEach(entry -> CODEC.write(output, entry));
+    return output.toByteArray();
   }
 
   public FeedPosition getPosition() {

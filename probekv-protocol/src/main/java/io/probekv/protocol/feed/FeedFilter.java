@@ -1,17 +1,14 @@
 package io.probekv.protocol.feed;
 
-import io.probekv.protocol.wire.ClusterVersions;
-import io.probekv.protocol.KeyView;
-import java.util.Objects;
-import io.probekv.protocol.wire.Since;
-import java.util.stream.Stream;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.KeyView;
 import io.probekv.protocol.Limits;
-import io.probekv.protocol.TxnId;
-import io.probekv.protocol.WriteCursor;
-import io.probekv.protocol.WriteList;
+import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.protocol.wire.Since;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

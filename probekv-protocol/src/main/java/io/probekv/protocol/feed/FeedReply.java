@@ -1,9 +1,12 @@
 package io.probekv.protocol.feed;
 
+import io.probekv.protocol.KeyView;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link FeedRequest}. */
@@ -42,6 +45,24 @@ public sealed interface FeedReply {
       @Since(value = ClusterVersions.THIRD, ignorable = true) byte @Nullable [] encodedEntries) {
     public List<FeedEntry> listEntries() {
       return encodedEntries == null ? entries : EntryCursor.decodeEntries(encodedEntries);
+    }
+
+    /** Returns the page with only the writes to the keys that are {@code isSelected}. */
+    public Page selectKeys(Predicate<KeyView> isSelected) {
+      List<FeedEntry> selected = new ArrayList<>();
+      for (FeedEntry entry : listEntries()) {
+        if (!(entry.decodeContent() instanceof FeedEntry.Writes content)) {
+          selected.add(entry);
+          continue;
+        }
+        FeedEntry.Writes writes = content.selectKeys(isSelected);
+        if (!writes.writes().isEmpty()) {
+          selected.add(FeedEntry.ofWrites(entry.timestamp(), entry.txnId(), writes));
+        }
+      }
+      return encodedEntries == null
+          ? new Page(selected, end, null)
+          : new Page(List.of(), end, FeedEntry.encodeEntries(selected));
     }
 
     public long computeSizeBytes() {

@@ -1,6 +1,5 @@
 package io.probekv.resp.command;
 
-import io.probekv.resp.feed.FeedRead;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Operation;
 import io.probekv.protocol.client.Reply;
@@ -8,6 +7,7 @@ import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.protocol.peer.TxnToken;
 import io.probekv.resp.attempt.ClientIdentity;
 import io.probekv.resp.codec.RespValue;
+import io.probekv.resp.feed.FeedRead;
 import io.probekv.resp.scan.KeyScan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package io.probekv.resp.feed;
 
+import io.probekv.protocol.Key;
+import io.probekv.protocol.feed.FeedFilter;
 import io.probekv.resp.codec.ArgumentReader;
 import java.util.ArrayList;
-import io.probekv.protocol.feed.FeedFilter;
-import io.probekv.protocol.Key;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +48,9 @@ public record FeedRead(@Nullable String cursor, FeedFilter filter, int maxCount,
       throw arguments.createError(problem);
     }
     return new FeedRead(
-        cursor.equals("$") ? null : cursor, filter, maxCount, blockMs == 0 ? MAX_BLOCK_MS : blockMs);
+        cursor.equals("$") ? null : cursor,
+        filter,
+        maxCount,
+        blockMs == 0 ? MAX_BLOCK_MS : blockMs);
   }
 }

@@ -1,9 +1,9 @@
 package io.probekv.resp.feed;
 
-import io.probekv.resp.attempt.ClientIdentity;
-import java.util.function.Consumer;
 import io.probekv.core.txn.Coordinator;
+import io.probekv.resp.attempt.ClientIdentity;
 import io.probekv.resp.codec.RespValue;
+import java.util.function.Consumer;
 
 /** Executes the {@code FEED.READ} commands of one loop. */
 public interface FeedSource {

@@ -457,7 +457,10 @@ public final class JobScheduler {
   }
 
   private static boolean isPlain(Job job) {
-    return job instanceof Job.Plain || job instanceof Job.Block || job instanceof Job.Scan || job instanceof Job.ReadFeed;
+    return job instanceof Job.Plain
+        || job instanceof Job.Block
+        || job instanceof Job.Scan
+        || job instanceof Job.ReadFeed;
   }
 
   public RespService getService() {

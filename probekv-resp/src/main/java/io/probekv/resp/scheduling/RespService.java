@@ -1,12 +1,12 @@
 package io.probekv.resp.scheduling;
 
-import io.probekv.resp.feed.FeedSource;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.txn.Coordinator;
 import io.probekv.protocol.RequestException;
 import io.probekv.resp.attempt.CoordinatorAccess;
 import io.probekv.resp.autocommit.AutocommitContext;
+import io.probekv.resp.feed.FeedSource;
 import io.probekv.resp.token.TokenRouter;
 import io.probekv.resp.token.TokenTable;
 import java.util.function.IntPredicate;

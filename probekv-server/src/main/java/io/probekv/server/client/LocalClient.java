@@ -1,12 +1,12 @@
 package io.probekv.server.client;
 
-import io.probekv.client.ClientOptions;
-import io.probekv.protocol.cluster.ClusterMap;
-import java.util.concurrent.CompletableFuture;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
+import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
+import io.probekv.protocol.cluster.ClusterMap;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A server's client of its own cluster, for work that reads or writes many shards off the loops. It

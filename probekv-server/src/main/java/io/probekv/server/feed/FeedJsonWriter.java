@@ -1,7 +1,5 @@
 package io.probekv.server.feed;
 
-import java.io.ByteArrayOutputStream;
-import java.io.UncheckedIOException;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -10,10 +8,11 @@ import io.probekv.client.feed.FeedBatch;
 import io.probekv.client.feed.FeedCommit;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.feed.WriteFields;
-import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.Map;
 
 /** Writes the feed's JSON lines. docs/change-feed.md has the format. */

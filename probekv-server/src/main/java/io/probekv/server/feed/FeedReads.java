@@ -1,20 +1,20 @@
 package io.probekv.server.feed;
 
-import io.probekv.resp.attempt.ClientIdentity;
-import io.probekv.transport.ClientThreads;
-import java.util.function.Consumer;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.probekv.protocol.ErrorCode;
-import io.probekv.resp.feed.FeedRead;
-import java.util.concurrent.Future;
-import io.probekv.server.client.LocalClient;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import io.probekv.client.ProbeKvException;
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
+import io.probekv.resp.attempt.ClientIdentity;
 import io.probekv.resp.codec.RespValue;
+import io.probekv.resp.feed.FeedRead;
+import io.probekv.server.client.LocalClient;
+import io.probekv.transport.ClientThreads;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes a server's {@code FEED.READ} commands. They subscribe as any Java client does, and their
@@ -25,7 +25,7 @@ public final class FeedReads {
   private static final long CATCH_UP_TIMEOUT_MS = 1000;
 
   private final LocalClient localClient;
-  
+
   private final ScheduledThreadPoolExecutor executor =
       new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("feed-read", true));
   private final FeedSessions sessions =
@@ -55,7 +55,7 @@ public final class FeedReads {
     Throwable cause = ClientThreads.unwrapFailure(error);
     if (cause instanceof ProbeKvException failure) {
       return RespValue.encodeReply(Reply.Failure.of(failure.getCode(), failure.getDetail()));
-}
+    }
     return RespValue.encodeReply(
         Reply.Failure.of(ErrorCode.ERR, String.valueOf(cause.getMessage())));
   }

@@ -1,22 +1,21 @@
 package io.probekv.server.feed;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import io.probekv.resp.attempt.ClientIdentity;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.concurrent.Executor;
 import io.probekv.client.feed.FeedBatch;
 import io.probekv.client.feed.FeedCommit;
 import io.probekv.client.feed.FeedCursor;
-import io.probekv.protocol.feed.FeedFilter;
-import io.probekv.protocol.KeyView;
-import java.util.List;
-import io.probekv.client.internal.MergedSubscription;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import io.probekv.resp.codec.RespValue;
 import io.probekv.client.feed.Subscription;
+import io.probekv.client.internal.MergedSubscription;
+import io.probekv.core.auth.KeyPatterns;
+import io.probekv.protocol.feed.FeedFilter;
+import io.probekv.resp.attempt.ClientIdentity;
+import io.probekv.resp.codec.RespValue;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A subscription that successive {@code FEED.READ} commands share while each continues from the
@@ -30,8 +29,7 @@ final class FeedSession {
 
   final MergedSubscription subscription;
   private final FeedFilter filter;
-  private final Predicate<KeyView> isVisible;
-  private final String user;
+  private final KeyPatterns keys;
 
   /** The commits after {@link #cursor} and up to {@link #resolvedTimestamp}. */
   private final ArrayDeque<FeedCommit> commits = new ArrayDeque<>();
@@ -43,14 +41,13 @@ final class FeedSession {
   FeedSession(Subscription subscription, FeedFilter filter, ClientIdentity client) {
     this.subscription = (MergedSubscription) subscription;
     this.filter = filter;
-    user = client.user();
-    isVisible = key -> true;
+    keys = client.keys();
     cursor = subscription.getStartCursor();
     resolvedTimestamp = cursor.timestamp();
   }
 
   boolean canContinue(ClientIdentity client, FeedFilter otherFilter, FeedCursor otherCursor) {
-    return cursor.equals(otherCursor) && filter.equals(otherFilter) && user.equals(client.user());
+    return cursor.equals(otherCursor) && filter.equals(otherFilter) && keys.equals(client.keys());
   }
 
   boolean hasCommits() {
@@ -71,7 +68,7 @@ final class FeedSession {
 
   private void addBatch(FeedBatch batch) {
     for (FeedCommit commit : batch.listCommits()) {
-      commit.writes().removeIf(write -> !isVisible.test(write.key()));
+      commit.writes().removeIf(write -> !keys.allows(write.key()));
       if (!commit.writes().isEmpty()) {
         commits.add(commit);
       }

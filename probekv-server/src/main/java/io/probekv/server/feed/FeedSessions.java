@@ -1,23 +1,23 @@
 package io.probekv.server.feed;
 
-import io.probekv.resp.attempt.ClientIdentity;
-import java.util.concurrent.CompletableFuture;
-import io.probekv.protocol.ErrorCode;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ProbeKvException;
 import io.probekv.client.feed.FeedCursor;
-import io.probekv.protocol.feed.FeedFilter;
 import io.probekv.client.feed.FeedOptions;
-import io.probekv.resp.feed.FeedRead;
+import io.probekv.client.feed.Subscription;
+import io.probekv.client.internal.MergedSubscription;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.feed.FeedFilter;
 import io.probekv.protocol.feed.FeedRequest;
-import java.util.concurrent.Future;
+import io.probekv.resp.attempt.ClientIdentity;
+import io.probekv.resp.feed.FeedRead;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import io.probekv.client.internal.MergedSubscription;
-import io.probekv.client.ProbeKvClient;
-import io.probekv.client.ProbeKvException;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.Set;
-import io.probekv.client.feed.Subscription;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /** A server's {@link FeedSession}s, which share a budget of memory. It is used on one thread. */

@@ -20,8 +20,6 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
-import io.probekv.protocol.feed.FeedEntry;
-import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.MalformedMessageException;
@@ -373,7 +371,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
    */
   private boolean isExcessPage(Reply reply) {
     if (ClusterReply.computePageBytes(reply) <= MAX_SMALL_PAGE_BYTES) {
-return false;
+      return false;
     }
     flushReplies();
     // Other connections' buffers must not stop a consumer that has read everything.
@@ -388,7 +386,7 @@ return false;
             && !(request instanceof ClusterRequest.GetMap
                 || (request instanceof ClusterRequest.Feed feed && !feed.isAdministration())
                 || request instanceof ClusterRequest.StreamFeed
- || request instanceof ClusterRequest.GetInventory
+                || request instanceof ClusterRequest.GetInventory
                 || request instanceof ClusterRequest.GetIdentity))) {
       String text = request.toString();
       LOG.info(

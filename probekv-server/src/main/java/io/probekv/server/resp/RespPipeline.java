@@ -1,12 +1,12 @@
 package io.probekv.server.resp;
 
-import io.probekv.server.feed.FeedReads;
 import io.netty.channel.ChannelPipeline;
 import io.probekv.core.node.Node;
 import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.resp.StartGate;
 import io.probekv.resp.attempt.SessionAccess;
 import io.probekv.resp.scheduling.RespService;
+import io.probekv.server.feed.FeedReads;
 import io.probekv.server.loop.ServerLoop;
 import io.probekv.server.net.LoopContext;
 import java.security.SecureRandom;
@@ -61,7 +61,10 @@ public final class RespPipeline {
     service.setFeedSource(
         (client, read, onReply) ->
             reads.startRead(
-                client, read, service.getAgeClock().getAsLong(), reply -> context.getLoop().execute(() -> onReply.accept(reply))));
+                client,
+                read,
+                service.getAgeClock().getAsLong(),
+                reply -> context.getLoop().execute(() -> onReply.accept(reply))));
   }
 
   private boolean isMember(int serverId) {

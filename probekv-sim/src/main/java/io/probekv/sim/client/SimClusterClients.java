@@ -55,7 +55,7 @@ public final class SimClusterClients {
       @Override
       public void sendRequest(long requestId, Request request) {
         requestCount++;
- connection.sendRequest(
+        connection.sendRequest(
             request,
             reply ->
                 clientLoop.submitTask(

@@ -1,9 +1,9 @@
 package io.probekv.sim.cluster;
 
-import io.probekv.protocol.client.ClusterReply;
 import io.probekv.core.node.Node;
 import io.probekv.core.txn.ClientSession;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
@@ -111,7 +111,9 @@ public final class SimConnection {
         delayMicros,
         () -> {
           Consumer<Reply> onReply =
- ClusterReply.isPartial(reply) ? pendingRequests.get(requestId) : pendingRequests.remove(requestId);
+              ClusterReply.isPartial(reply)
+                  ? pendingRequests.get(requestId)
+                  : pendingRequests.remove(requestId);
           if (onReply != null) {
             onReply.accept(reply);
           } else if (isOpen()) {

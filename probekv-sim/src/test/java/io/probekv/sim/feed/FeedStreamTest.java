@@ -1,25 +1,26 @@
 package io.probekv.sim.feed;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.Gauge;
+import io.probekv.client.ProbeKvClient;
 import io.probekv.client.feed.FeedCommit;
 import io.probekv.client.feed.FeedOptions;
-import io.probekv.protocol.feed.FeedRequest;
-import io.micrometer.core.instrument.Gauge;
-import java.util.stream.IntStream;
-import io.probekv.protocol.Key;
-import java.util.List;
-import io.probekv.core.node.NodeSettings;
-import io.probekv.client.ProbeKvClient;
-import io.probekv.sim.cluster.SimCluster;
-import io.probekv.sim.client.SimClusterClients;
-import io.probekv.sim.Simulator;
-import java.util.stream.Stream;
 import io.probekv.client.feed.Subscription;
-import org.junit.jupiter.api.Test;
+import io.probekv.core.node.NodeSettings;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.probekv.protocol.feed.FeedRequest;
+import io.probekv.sim.Simulator;
+import io.probekv.sim.client.SimClusterClients;
+import io.probekv.sim.cluster.SimCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** What consumers cost, on three servers with 24 shards. */
 final class FeedStreamTest {

@@ -34,10 +34,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A shard leader's side of the change feed.
  *
- * <p>While it has readers, it logs its clock's reading once a period for all of them. Every prepare later in the log, under any leader,
- * has a higher timestamp, so only the undecided prepares before it can still commit below. The
- * resolved timestamp therefore follows from the applied log alone, and a deposed leader's merely
- * stops. See journal/decisions/change-feed.md.
+ * <p>While it has readers, it logs its clock's reading once a period for all of them. Every prepare
+ * later in the log, under any leader, has a higher timestamp, so only the undecided prepares before
+ * it can still commit below. The resolved timestamp therefore follows from the applied log alone,
+ * and a deposed leader's merely stops. See journal/decisions/change-feed.md.
  */
 public final class FeedService implements LeaderComponent {
   /** Bounds the log entries that any number of requests for the status cause. */
@@ -70,14 +70,14 @@ public final class FeedService implements LeaderComponent {
   private final ShardState state;
   private final FeedLog feed;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-  
+
   /** The reads that have reached {@link #publishedTimestamp}. */
   private final ArrayDeque<Waiter> idleReads = new ArrayDeque<>();
 
   private final Interval closeInterval = new Interval(MIN_CLOSE_INTERVAL_MS);
   private final Set<TxnId> describedEarlierPrepares = new HashSet<>();
   private long readerDeadlineMs = Long.MIN_VALUE;
-  
+
   /** The resolved timestamp when this leader's last reading of its clock was applied. */
   private long publishedTimestamp;
 
