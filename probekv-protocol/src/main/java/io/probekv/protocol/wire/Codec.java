@@ -1,6 +1,7 @@
 package io.probekv.protocol.wire;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The binary encoding of a record or of a sealed hierarchy of records, derived from its
@@ -11,8 +12,8 @@ import java.util.Arrays;
  * types: {@code boolean}, {@code int}, {@code long} (see {@link Fixed}), {@code byte[]}, {@code
  * int[]}, {@code long[]}, {@code String}, enums, {@code List}, records, sealed interfaces whose
  * records have a {@link Tag}, {@code Key}, {@code WriteList}, and any reference type marked
- * {@code @Nullable}. Types must not be recursive. Instances are thread-safe and expensive to
- * create: keep them in static fields.
+ * {@code @Nullable}. Types must not be recursive, and must be in this class's module. Instances are
+ * thread-safe and expensive to create: keep them in static fields.
  */
 public final class Codec<T> {
   /** Starts an envelope. No tag, boolean, enum or shortest varint starts with these bytes. */
@@ -27,8 +28,8 @@ public final class Codec<T> {
 
   private Codec(Class<T> type) {
     this.type = type;
-    this.codec = CodecCompiler.compileClass(type).eraseType();
-    this.marker = CodecCompiler.startsWithFixedLong(type) ? LONG_MARKER : SHORT_MARKER;
+    this.codec = TypeCodecs.getCodec(type);
+    this.marker = startsWithFixedLong(type) ? LONG_MARKER : SHORT_MARKER;
   }
 
   public static <T> Codec<T> of(Class<T> type) {
@@ -59,7 +60,7 @@ public final class Codec<T> {
     return type.cast(
         input.trySkipPrefix(marker)
             ? new EnvelopeReader(input, maxVersion).readValue(codec)
-            : codec.readValue(input));
+            : codec.readChecked(input));
   }
 
   /** Returns a reader of the first components of the value in {@code bytes}. */
@@ -94,5 +95,17 @@ public final class Codec<T> {
           input.getRemainingBytes() + " bytes follow the " + type.getSimpleName());
     }
     return value;
+  }
+
+  private static boolean startsWithFixedLong(Class<?> type) {
+    return type.isRecord()
+        && Arrays.stream(type.getRecordComponents())
+            .filter(component -> !component.isAnnotationPresent(Since.class))
+            .limit(1)
+            .anyMatch(
+                first ->
+                    !first.getAnnotatedType().isAnnotationPresent(Nullable.class)
+                        && (first.getAnnotatedType().isAnnotationPresent(Fixed.class)
+                            || startsWithFixedLong(first.getType())));
   }
 }

@@ -4,9 +4,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link EnvelopeWriter} wrote, and skips the sections after its own version. */
 final class EnvelopeReader {
-  /** What an omitted section holds. It exceeds the default of any one component. */
-  private static final byte[] ZEROS = new byte[1024];
-
   private final int maxSection;
   private final WireReader body;
 
@@ -36,7 +33,7 @@ final class EnvelopeReader {
   }
 
   Object readValue(TypeCodec codec) {
-    Object value = codec.readValue(body);
+    Object value = codec.readChecked(body);
     boolean hasUnreadBytes = body.hasRemaining();
     for (WireReader section : sections) {
       hasUnreadBytes |= section != null && section.hasRemaining();
@@ -47,38 +44,18 @@ final class EnvelopeReader {
     return value;
   }
 
-  static @Nullable Object readComponent(Addition addition, WireReader input) {
-    if (addition.section() <= input.sectionNumber) {
-      return addition.codec().readValue(input);
-    }
-    EnvelopeReader envelope = input.envelope;
-    WireReader section =
-        envelope == null || addition.section() > envelope.maxSection
-            ? null
-            : envelope.sections[addition.section()];
-    if (section != null) {
-      return addition.codec().readValue(section);
-    }
-    if (addition.sharedDefault() != Addition.NO_SHARED_DEFAULT) {
-      return addition.sharedDefault();
-    }
-    return readDefault(addition.codec(), addition.section(), envelope);
-  }
-
-  /** Returns the value of a component whose section is omitted from {@code envelope}. */
-  static @Nullable Object readDefault(
-      TypeCodec codec, int sectionNumber, @Nullable EnvelopeReader envelope) {
-    WireReader section = new WireReader(ZEROS);
-    section.envelope = envelope;
-    section.sectionNumber = sectionNumber;
-    return codec.readValue(section);
+  /** Returns null if the section is omitted, or is after this reader's version. */
+  @Nullable WireReader findSection(int number) {
+    return number > maxSection ? null : sections[number];
   }
 
   /** Refuses a variant or constant of section {@code number} that its sender did not declare. */
   static void requireSection(WireReader input, int number) {
-    int maxSection = input.envelope == null ? Addition.BODY_SECTION : input.envelope.maxSection;
-    if (number > Math.max(maxSection, input.sectionNumber)) {
-      throw new UnsupportedVersionException(number, maxSection);
+    if (number > input.sectionNumber) {
+      int maxSection = input.envelope == null ? Addition.BODY_SECTION : input.envelope.maxSection;
+      if (number > maxSection) {
+        throw new UnsupportedVersionException(number, maxSection);
+      }
     }
   }
 

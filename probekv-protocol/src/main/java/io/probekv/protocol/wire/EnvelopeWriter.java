@@ -27,22 +27,8 @@ final class EnvelopeWriter {
 
   private int requiredSection = Addition.BODY_SECTION;
 
-  static void writeComponent(Addition addition, WireWriter output, Object value) {
-    // Inside a component of this or a later version, every reader knows the addition.
-    if (addition.section() <= output.sectionNumber) {
-      addition.codec().writeValue(output, value);
-      return;
-    }
-    EnvelopeWriter envelope = output.getOrCreateEnvelope();
-    WireWriter section = envelope.getOrCreateSection(addition.section());
-    int startOffset = section.size();
-    addition.codec().writeValue(section, value);
-    if (hasNonZeroByte(section, startOffset)) {
-      envelope.usedSections |= 1L << addition.section();
-      if (!addition.isIgnorable()) {
-        requireSection(output, addition.section());
-      }
-    }
+  void markSectionUsed(int number) {
+    usedSections |= 1L << number;
   }
 
   /**
@@ -96,26 +82,19 @@ final class EnvelopeWriter {
     }
   }
 
-  private WireWriter getOrCreateSection(int number) {
+  WireWriter getOrCreateSection(int number) {
+    WireWriter section = number < sections.length ? sections[number] : null;
+    return section != null ? section : createSection(number);
+  }
+
+  private WireWriter createSection(int number) {
     if (number >= sections.length) {
       sections = Arrays.copyOf(sections, Objects.checkIndex(number, Long.SIZE) + 1);
     }
-    WireWriter section = sections[number];
-    if (section == null) {
-      section = new WireWriter(INITIAL_SECTION_BYTES);
-      section.envelope = this;
-      section.sectionNumber = number;
-      sections[number] = section;
-    }
+    WireWriter section = new WireWriter(INITIAL_SECTION_BYTES);
+    section.envelope = this;
+    section.sectionNumber = number;
+    sections[number] = section;
     return section;
-  }
-
-  private static boolean hasNonZeroByte(WireWriter section, int startOffset) {
-    for (int offset = startOffset; offset < section.size(); offset++) {
-      if (section.getBuffer()[offset] != 0) {
-        return true;
-      }
-    }
-    return false;
   }
 }

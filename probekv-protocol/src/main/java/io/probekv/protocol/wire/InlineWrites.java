@@ -7,7 +7,7 @@ import io.probekv.protocol.Write;
  * components in line instead of in an envelope. It is never sent or stored.
  */
 public final class InlineWrites {
-  static final TypeCodec CODEC = CodecCompiler.compileClass(Write.class).eraseType();
+  static final TypeCodec CODEC = TypeCodecs.getCodec(Write.class);
 
   private InlineWrites() {}
 
@@ -19,6 +19,6 @@ public final class InlineWrites {
   public static Write read(byte[] buffer, int offset) {
     WireReader input = new WireReader(buffer, offset, buffer.length - offset);
     input.sectionNumber = Integer.MAX_VALUE;
-    return (Write) CODEC.readValue(input);
+    return (Write) CODEC.readChecked(input);
   }
 }

@@ -1,43 +1,47 @@
 package io.probekv.protocol.wire;
 
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The method handles that encode one type T.
- *
- * @param writer has type {@code (WireWriter, T) void}
- * @param reader has type {@code (WireReader) T}
+ * Encodes one type, without an envelope. It is public only because the class that {@link
+ * RecordCodecGenerator} writes is in its record's package. Use {@link Codec}.
  */
-record TypeCodec(MethodHandle writer, MethodHandle reader) {
-  TypeCodec castTo(Class<?> type) {
-    return new TypeCodec(
-        writer.asType(MethodType.methodType(void.class, WireWriter.class, type)),
-        reader.asType(MethodType.methodType(type, WireReader.class)));
-  }
+public abstract class TypeCodec {
+  /** A list starts no larger than this, so a false count cannot allocate more than its elements. */
+  private static final int MAX_INITIAL_CAPACITY = 1024;
 
-  /** Returns the form on which {@link #writeValue} and {@link #readValue} may be called. */
-  TypeCodec eraseType() {
-    return castTo(Object.class);
-  }
+  protected TypeCodec() {}
 
-  void writeValue(WireWriter output, Object value) {
+  public abstract void writeValue(WireWriter output, Object value);
+
+  /** May throw any runtime exception for bad input. */
+  public abstract Object readValue(WireReader input);
+
+  /** Like {@link #readValue}, but bad input throws only {@link MalformedMessageException}. */
+  final Object readChecked(WireReader input) {
     try {
-      writer.invokeExact(output, value);
-    } catch (RuntimeException | Error e) {
+      return readValue(input);
+    } catch (MalformedMessageException e) {
       throw e;
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot encode " + value.getClass().getName(), e);
-    }
-  }
-
-  Object readValue(WireReader input) {
-    try {
-      return (Object) reader.invokeExact(input);
-    } catch (MalformedMessageException | Error e) {
-      throw e;
-    } catch (Throwable e) {
+    } catch (RuntimeException e) {
       throw new MalformedMessageException("invalid component: " + e.getMessage(), e);
     }
+  }
+
+  /** Writes and returns whether {@code value} is not null. */
+  protected static boolean writePresence(WireWriter output, @Nullable Object value) {
+    output.writeBoolean(value != null);
+    return value != null;
+  }
+
+  /** Returns an empty list, to which the caller adds {@code count} elements of {@code input}. */
+  @SuppressWarnings("MixedMutabilityReturnType") // Only a reader that shares its buffer allows it.
+  protected static List<Object> createList(WireReader input, int count) {
+    return count == 0 && input.isBufferShared()
+        ? Collections.emptyList()
+        : new ArrayList<>(Math.min(count, MAX_INITIAL_CAPACITY));
   }
 }

@@ -3,6 +3,7 @@ package io.probekv.protocol.wire;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 
 /** The records of a sealed type. */
 public final class Variants {
@@ -16,7 +17,12 @@ public final class Variants {
     return Arrays.stream(type.getPermittedSubclasses())
         .flatMap(subtype -> listVariants(subtype).stream())
         .distinct()
-        .sorted(Comparator.comparingInt(ValueCodecs::getTag))
+        .sorted(Comparator.comparingInt(Variants::getTag))
         .toList();
+  }
+
+  static int getTag(Class<?> variant) {
+    return Objects.requireNonNull(variant.getAnnotation(Tag.class), () -> variant + " has no @Tag")
+        .value();
   }
 }

@@ -11,6 +11,8 @@ public final class WireReader {
   /** Plus a stripe's index, it precedes that stripe's bytes. No frame holds a key this long. */
   static final int STRIPE_MARKER = 1 << 27;
 
+  static final int MAX_VARINT_BYTES = 10;
+
   private static final byte[] NO_BYTES = {};
 
   private byte[] buffer;
@@ -103,7 +105,14 @@ public final class WireReader {
   }
 
   public int readVarInt() {
-    long value = readVarLong();
+    if (position < limit && buffer[position] >= 0) {
+      return buffer[position++];
+    }
+    return readMultiByteVarInt();
+  }
+
+  private int readMultiByteVarInt() {
+    long value = readMultiByteVarLong();
     if ((value >>> Integer.SIZE) != 0) {
       throw new MalformedMessageException("varint " + value + " exceeds 32 bits");
     }
@@ -118,15 +127,20 @@ public final class WireReader {
   }
 
   private long readMultiByteVarLong() {
+    byte[] bytes = buffer;
+    int offset = position;
     long value = 0;
-    for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      int next = readByte();
+    for (int shift = 0; shift < Long.SIZE && offset < limit; shift += 7) {
+      byte next = bytes[offset++];
       value |= (long) (next & 0x7F) << shift;
-      if (next < 0x80) {
+      if (next >= 0) {
+        position = offset;
         return value;
       }
     }
-    throw new MalformedMessageException("varint exceeds 10 bytes");
+    throw offset - position == MAX_VARINT_BYTES
+        ? new MalformedMessageException("varint exceeds " + MAX_VARINT_BYTES + " bytes")
+        : createTruncationError(offset - position + 1);
   }
 
   /** Reads an element count. It is at most the remaining input, which bounds any allocation. */
@@ -135,14 +149,18 @@ public final class WireReader {
     requireBytes(count);
     root.remainingElementCount -= count;
     if (hasExceededElementLimit()) {
-      throw new MalformedMessageException(
-          "a list of "
-              + count
-              + " elements exceeds the "
-              + (root.remainingElementCount + count)
-              + " that the message may still have");
+      throw createElementLimitError(count);
     }
     return count;
+  }
+
+  private MalformedMessageException createElementLimitError(int count) {
+    return new MalformedMessageException(
+        "a list of "
+            + count
+            + " elements exceeds the "
+            + (root.remainingElementCount + count)
+            + " that the message may still have");
   }
 
   /** Makes {@link #readCount} throw once later counts add up to over {@code maxCount}. */
@@ -207,12 +225,16 @@ public final class WireReader {
 
   private void requireBytes(int byteCount) {
     if (byteCount < 0 || byteCount > limit - position) {
-      throw new MalformedMessageException(
-          "expected "
-              + Integer.toUnsignedString(byteCount)
-              + " bytes, but "
-              + getRemainingBytes()
-              + " remain");
+      throw createTruncationError(byteCount);
     }
+  }
+
+  private MalformedMessageException createTruncationError(int expectedBytes) {
+    return new MalformedMessageException(
+        "expected "
+            + Integer.toUnsignedString(expectedBytes)
+            + " bytes, but "
+            + getRemainingBytes()
+            + " remain");
   }
 }

@@ -78,13 +78,16 @@ public final class WireWriter {
   }
 
   public void writeVarLong(long value) {
-    reserveBytes(10);
+    reserveBytes(WireReader.MAX_VARINT_BYTES);
+    byte[] bytes = buffer;
+    int offset = size;
     long remaining = value;
     while ((remaining & ~0x7FL) != 0) {
-      buffer[size++] = (byte) (remaining | 0x80);
+      bytes[offset++] = (byte) (remaining | 0x80);
       remaining >>>= 7;
     }
-    buffer[size++] = (byte) remaining;
+    bytes[offset] = (byte) remaining;
+    size = offset + 1;
   }
 
   /** Writes {@code value} with a length prefix. */
@@ -138,13 +141,26 @@ public final class WireWriter {
     return envelope;
   }
 
+  boolean hasNonZeroByte(int startOffset) {
+    for (int offset = startOffset; offset < size; offset++) {
+      if (buffer[offset] != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean hasBytesAt(int offset, byte[] expected) {
     return WireReader.startsWith(buffer, offset, size, expected);
   }
 
   private void reserveBytes(int byteCount) {
     if (buffer.length - size < byteCount) {
-      buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
+      growBuffer(byteCount);
     }
+  }
+
+  private void growBuffer(int byteCount) {
+    buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
   }
 }
