@@ -8,6 +8,7 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.PeerMonitor;
 import io.probekv.protocol.peer.EpochMessage;
 import io.probekv.protocol.peer.PeerMessage;
+import io.probekv.protocol.peer.UrgencyMarker;
 import io.probekv.protocol.retry.FailureDetector;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -21,6 +22,8 @@ public final class SimLoop implements Loop {
   /** A turn starts up to this long after its first input, so that inputs form batches. */
   private static final int MAX_WAKEUP_MICROS = 100;
 
+  private static final double PASSED_MESSAGE_PROBABILITY = 0.2;
+  private static final int MAX_PASSED_MESSAGE_MICROS = 5000;
   private static final int MAX_TURN_END_TASKS = 1_000_000;
   private final Simulator simulator;
   private final SimNetwork network;
@@ -227,11 +230,37 @@ public final class SimLoop implements Loop {
   }
 
   @Override
+  public void runUrgently(Runnable task) {
+    if (forcedWaitProbability > 0) {
+      input.addFirst(task);
+      scheduleTurn();
+    } else {
+      runAtTurnEnd(task);
+    }
+  }
+
+  @Override
   public void runOnLoop(int loopIndex, Runnable task) {
     process.getLoop(loopIndex).submitTask(task);
   }
 
+  /**
+   * On a real loop, urgent messages pass the others, also those of the same server. Seeds that
+   * force waits therefore delay some of these, which are otherwise in order.
+   */
   void receiveMessage(Envelope envelope) {
+    if (envelope.from() == envelope.to()
+        && UrgencyMarker.appliesTo(envelope.message())
+        && forcedWaitProbability > 0
+        && simulator.drawBoolean(PASSED_MESSAGE_PROBABILITY)) {
+      simulator.scheduleMicros(
+          random.nextLong(1, MAX_PASSED_MESSAGE_MICROS), () -> queueMessage(envelope));
+    } else {
+      queueMessage(envelope);
+    }
+  }
+
+  private void queueMessage(Envelope envelope) {
     submitTask(
         () -> {
           PeerMessage notice =

@@ -14,6 +14,7 @@ import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.UrgencyMarker;
 import io.probekv.protocol.wire.WireReader;
 import io.probekv.server.loop.PacketPacer;
 import io.probekv.server.loop.ServerLoop;
@@ -31,6 +32,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a peer reads from a real connection, and in which order. */
 @Timeout(30)
@@ -148,6 +151,30 @@ final class PeerConnectionTest {
       assertThat(readFrame(input)).containsExactly(new LinkPing(true));
       assertThat(link.isReceivingSlowMessage(startMs + 999)).isTrue();
       assertThat(link.isReceivingSlowMessage(loop.readMonotonicMicros() / 1000 + 1000)).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void urgentMessageIsSentWhileItsTurnRunsAndMarkedFromVersionThree(int clusterVersion)
+      throws IOException {
+    loop.execute(() -> link.sendMessage(RELEASE));
+    CompletableFuture<Void> turnEnd = new CompletableFuture<>();
+    try (Socket socket = listener.accept()) {
+      DataInputStream input = skipHandshake(socket);
+      readFrame(input);
+
+      loop.execute(
+          () -> {
+            loop.attachClusterVersion(() -> clusterVersion);
+            loop.runUrgently(() -> link.sendMessage(RELEASE));
+            loop.runAtTurnEnd(turnEnd::join);
+          });
+
+      assertThat(readFrame(input))
+          .isEqualTo(
+              clusterVersion == 2 ? List.of(RELEASE) : List.of(UrgencyMarker.INSTANCE, RELEASE));
+      turnEnd.complete(null);
     }
   }
 
