@@ -19,6 +19,8 @@ public enum FailureReason {
   WRONG_CLUSTER(5),
   /** The server refused the connection's protocol version. */
   UNSUPPORTED_VERSION(6),
+  /** A RESP token was sent by another user than its own. */
+  FOREIGN_TOKEN(30),
   /** A shard no longer has the backup's lease on the change feed. */
   FEED_LEASE_ENDED(7),
   /** A direct lock request has waited for its key, and must be repeated through the coordinator. */

@@ -1,5 +1,6 @@
 package io.probekv.resp;
 
+import io.probekv.core.auth.AuditEvents;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.RequestException;
 import io.probekv.resp.attempt.ClientIdentity;
@@ -110,6 +111,7 @@ public final class CommandInterpreter {
       return new Job.Scan(client, new KeyScan(new ArgumentReader(command)));
     }
     if (name.equals("FEED.READ")) {
+      client.guard().recordActivity(AuditEvents.FEED_SUBSCRIPTION, "FEED.READ");
       return new Job.ReadFeed(client, FeedRead.parseArguments(new ArgumentReader(command)));
     }
     if (name.equals("TIME")) {

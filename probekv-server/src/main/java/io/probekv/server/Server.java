@@ -32,6 +32,7 @@ import io.probekv.server.net.LoopContext;
 import io.probekv.server.net.NetworkSettings;
 import io.probekv.server.net.PeerTransport;
 import io.probekv.server.resp.RespPipeline;
+import io.probekv.server.security.AuditFile;
 import io.probekv.server.security.Authenticator;
 import io.probekv.server.storage.ClockFile;
 import io.probekv.server.storage.DataDirectory;
@@ -72,6 +73,7 @@ public final class Server {
   private final DataDirectory directory;
   private final Bootstrapper bootstrapper;
   private final HealthMonitor monitor;
+  private final @Nullable AuditFile auditFile;
   private final List<LoopContext> loops;
   private final List<RespPipeline> respPipelines;
   private final Node[] nodes;
@@ -92,13 +94,16 @@ public final class Server {
     nodes = new Node[settings.loopCount()];
     Path tlsDirectory = settings.tlsDirectory();
     monitor = new HealthMonitor();
-    Authenticator authenticator =
+    Authenticator unaudited =
         tlsDirectory == null
             ? Authenticator.INSECURE
             : Authenticator.loadFrom(
                 tlsDirectory,
                 Addresses.parseAddress(settings.advertisedAddress()).getHostString(),
                 monitor.getMeters());
+    Path auditPath = settings.auditLogFile();
+    auditFile = auditPath == null ? null : new AuditFile(auditPath, monitor.getMeters());
+    Authenticator authenticator = auditFile == null ? unaudited : unaudited.withAuditLog(auditFile);
     monitor.watchCredentials(authenticator);
     network =
         new NetworkSettings(
@@ -128,6 +133,9 @@ public final class Server {
 
   /** Listens, waits until the server is a member of a cluster, and starts its replicas. */
   public void start() throws IOException {
+    if (auditFile != null) {
+      auditFile.start();
+    }
     network.authenticator().watchFiles(httpGroup);
     if (settings.blockedPeersFile() != null) {
       network.blockedPeers().watchFile(settings.blockedPeersFile(), acceptorGroup);
@@ -193,6 +201,13 @@ public final class Server {
    * exit afterwards.
    */
   public void stop() {
+    stopServing();
+    if (auditFile != null) {
+      auditFile.stop();
+    }
+  }
+
+  private void stopServing() {
     ServerStorage openedStorage = storage;
     if (openedStorage == null) {
       return;

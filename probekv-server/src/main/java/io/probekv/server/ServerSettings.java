@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowsNewZone whether the server may join with a zone that the cluster does not have
  * @param isStandalone whether the server is a cluster by itself, and exchanges no peer message
  * @param tlsDirectory the server's credential, or null for no TLS and no authentication
+ * @param auditLogFile null for no audit log
  * @param maxPacketRate the packets a second above which connections keep a gap between packets
  * @param storageMemoryBytes the memory outside the Java heap for RocksDB
  * @param syncCounterDirectory a memory-backed directory
@@ -29,6 +30,7 @@ public record ServerSettings(
     boolean allowsNewZone,
     boolean isStandalone,
     @Nullable Path tlsDirectory,
+    @Nullable Path auditLogFile,
     int loopCount,
     int maxPacketRate,
     long storageMemoryBytes,

@@ -1,11 +1,16 @@
 package io.probekv.core.auth;
 
 import io.probekv.protocol.Utf8;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** Decides what one authenticated connection may do, for both client protocols. Not thread-safe. */
+/**
+ * Decides and audits what one authenticated connection does, for both client protocols. Not
+ * thread-safe.
+ */
 public final class AccessGuard {
   private static final char PATTERNS_SEPARATOR = '\0';
 
@@ -13,8 +18,10 @@ public final class AccessGuard {
   private final String address;
   private final @Nullable KeyChecks keyChecks;
   private final String principal;
+  private final AuditLog auditLog;
 
-  public AccessGuard(Grant grant, String address) {
+  public AccessGuard(Grant grant, String address, AuditLog auditLog) {
+    this.auditLog = auditLog;
     this.grant = grant;
     this.address = address;
     keyChecks = grant.keys().isLimited() ? new KeyChecks(grant.keys()) : null;
@@ -51,7 +58,56 @@ public final class AccessGuard {
   /** Returns null if the connection may send {@code request}, and otherwise the error message. */
   public @Nullable String checkRequest(Request request) {
     String denial = grant.role().checkRequest(request);
-    return denial == null && keyChecks != null ? keyChecks.checkRequest(request) : denial;
+    denial = denial == null && keyChecks != null ? keyChecks.checkRequest(request) : denial;
+    if (denial != null) {
+      recordDenial(denial);
+    } else if (!auditLog.equals(AuditLog.NONE)) {
+      AuditEvents.Activity activity = AuditEvents.findActivity(request);
+      if (activity != null) {
+        recordActivity(activity.name(), activity.detail());
+      }
+    }
+    return denial;
+  }
+
+  /**
+   * Audits a successful authentication. Servers connect to each other all the time, and are
+   * omitted.
+   */
+  public void recordLogin() {
+    if (grant.role() != Role.SERVER) {
+      recordEvent(AuditEvents.LOGIN, AuditLog.Result.SUCCESS, "role " + grant.role().getLabel());
+    }
+  }
+
+  public void recordDenial(String message) {
+    recordEvent(AuditEvents.ACCESS_DENIED, AuditLog.Result.DENIED, message);
+  }
+
+  /** Audits one request of a long job. The log shows it once a minute for each connection. */
+  public void recordActivity(String name, String detail) {
+    auditLog.recordEvent(
+        new AuditLog.Event(grant.user(), address, name, AuditLog.Result.REQUESTED, detail, true));
+  }
+
+  /** Audits an administrative request, and returns the callback that also audits its reply. */
+  public Consumer<Reply> recordAdministration(Request request, Consumer<Reply> onReply) {
+    String name = AuditEvents.getName(request);
+    String detail = AuditEvents.describeRequest(request);
+    recordEvent(name, AuditLog.Result.REQUESTED, detail);
+    return reply -> {
+      if (reply instanceof Reply.Failure failure) {
+        recordEvent(name, AuditLog.Result.FAILURE, failure.code() + " for " + detail);
+      } else {
+        recordEvent(name, AuditLog.Result.SUCCESS, detail);
+      }
+      onReply.accept(reply);
+    };
+  }
+
+  /** {@code detail} must contain no secret and no stored value. */
+  public void recordEvent(String name, AuditLog.Result result, String detail) {
+    auditLog.recordEvent(new AuditLog.Event(grant.user(), address, name, result, detail));
   }
 
   /** Returns the filter of one session's replies, or null if the user may see every key. */

@@ -9,4 +9,11 @@ public interface PasswordVerifier {
 
   /** Returns the grant of {@code user}, or null if {@code password} is wrong. */
   @Nullable Grant authenticate(String user, byte[] password);
+
+  /** Reports that the client at {@code address} has failed to authenticate as {@code user}. */
+  default void recordFailure(String user, String address) {}
+
+  default AuditLog getAuditLog() {
+    return AuditLog.NONE;
+  }
 }

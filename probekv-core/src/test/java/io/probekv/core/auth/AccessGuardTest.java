@@ -32,7 +32,9 @@ class AccessGuardTest {
 
   private final AccessGuard guard =
       new AccessGuard(
-          new Grant("refunds", Role.ADMIN, "", KeyPatterns.parseList("own*"), false), "");
+          new Grant("refunds", Role.ADMIN, "", KeyPatterns.parseList("own*"), false),
+          "",
+          AuditLog.NONE);
   private final ReplyFilter filter = guard.createReplyFilter((requestId, request) -> {});
 
   @Test

@@ -58,7 +58,10 @@ public final class ConnectionCommands {
   }
 
   public void setGrant(Grant granted) {
-    client = new ClientIdentity(new AccessGuard(granted, address), clientName, quota);
+    client =
+        new ClientIdentity(
+            new AccessGuard(granted, address, passwords.getAuditLog()), clientName, quota);
+    client.guard().recordLogin();
   }
 
   public void setUser(String user, Role role) {
@@ -106,6 +109,8 @@ public final class ConnectionCommands {
     Grant granted = passwords.authenticate(user, password);
     if (granted != null) {
       setGrant(granted);
+    } else {
+      passwords.recordFailure(user, address);
     }
     return granted != null;
   }

@@ -135,6 +135,7 @@ public final class TransactionCommandParser {
     // The owner knows only the role that the user had at TXN.BEGIN.
     String denial = client.role().checkIncludes(Role.READ_WRITE);
     if (denial != null && !token.isReadOnly() && !step.equals(ROLLBACK)) {
+      client.guard().recordDenial(denial);
       if (step instanceof TokenMessage.Commit commit) {
         return new Job.Step(
             client,

@@ -1,6 +1,7 @@
 package io.probekv.resp.scheduling;
 
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnReply;
@@ -261,6 +262,10 @@ final class JobRunner {
 
   /** A syntax error implies the transaction's end, so it needs the owner's confirmation. */
   private static Reply selectReply(Job.Step step, Reply ownerReply) {
+    if (ownerReply instanceof Reply.Failure failure
+        && failure.getReason() == FailureReason.FOREIGN_TOKEN) {
+      step.client().guard().recordDenial(failure.message());
+    }
     boolean isUnknown =
         ownerReply instanceof Reply.Failure failure && failure.code() == ErrorCode.OUTCOME_UNKNOWN;
     return step.syntaxError() == null || isUnknown ? ownerReply : step.syntaxError();

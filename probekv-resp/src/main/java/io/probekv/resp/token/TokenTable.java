@@ -3,6 +3,7 @@ package io.probekv.resp.token;
 import io.probekv.core.auth.AccessGuard;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.TokenMessage;
@@ -104,7 +105,10 @@ public final class TokenTable {
       callback.accept(outcome.answerStep(step));
     } else if (transaction != null || outcome != null) {
       callback.accept(
-          Reply.Failure.of(ErrorCode.ERR, "permission denied: the token belongs to another user"));
+          Reply.Failure.of(
+              ErrorCode.ERR,
+              FailureReason.FOREIGN_TOKEN,
+              "permission denied: the token belongs to another user"));
     } else {
       callback.accept(
           TokenOutcome.answerUnknown(

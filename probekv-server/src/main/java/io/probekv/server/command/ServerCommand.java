@@ -98,6 +98,12 @@ public final class ServerCommand implements Callable<Integer> {
   @Nullable Path tlsDirectory;
 
   @Option(
+      names = "--audit-log",
+      paramLabel = "FILE",
+      description = "Append logins, denials, changes and exports to FILE, as JSON lines.")
+  @Nullable Path auditLogFile;
+
+  @Option(
       names = "--insecure",
       description = "Allow an address other than loopback without --tls-dir.")
   boolean isInsecure;
@@ -234,6 +240,7 @@ public final class ServerCommand implements Callable<Integer> {
         allowsNewZone,
         isStandalone,
         tlsDirectory,
+        auditLogFile,
         loopCount,
         maxPacketRate,
         (long) storageMemoryMb << 20,

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import io.probekv.core.auth.AccessGuard;
+import io.probekv.core.auth.AuditEvents;
 import io.probekv.core.auth.Grant;
 import io.probekv.core.auth.ReplyFilter;
 import io.probekv.core.txn.ClientSession;
@@ -15,7 +16,6 @@ import io.probekv.protocol.Limits;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
-import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnReply;
@@ -33,6 +33,7 @@ import io.probekv.transport.FrameWriter;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -116,7 +117,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     this.isShared = isShared;
     this.context = context;
     this.channel = channel;
-    guard = new AccessGuard(grant, Addresses.formatAddress(channel.remoteAddress()));
+    guard =
+        new AccessGuard(
+            grant,
+            Addresses.formatAddress(channel.remoteAddress()),
+            context.getAuthenticator().getAuditLog());
+    guard.recordLogin();
     replyFilter = guard.createReplyFilter(this::continueScan);
     context.getAuthenticator().trackGrants(channel, List.of(grant));
     this.expectedClusterId = expectedClusterId;
@@ -345,9 +351,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         session.handleRequest(requestId, txnRequest);
       }
     } else {
-      logAdministration(request);
+      Consumer<Reply> onReply =
+          reply -> sendReply(requestId, isExcessPage(reply) ? PAGE_REFUSAL : reply);
       context.handleAdminRequest(
-          request, reply -> sendReply(requestId, isExcessPage(reply) ? PAGE_REFUSAL : reply));
+          request,
+          AuditEvents.isAdministration(request) ? logAdministration(request, onReply) : onReply);
     }
   }
 
@@ -379,22 +387,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         && !(channel.isWritable() && context.getBufferBudget().hasRoomForPage());
   }
 
-  /** Logs a request that changes the cluster or ends another client's transaction. */
-  private void logAdministration(Request request) {
-    if (request instanceof InspectRequest.Kill
-        || (request instanceof ClusterRequest
-            && !(request instanceof ClusterRequest.GetMap
-                || (request instanceof ClusterRequest.Feed feed && !feed.isAdministration())
-                || request instanceof ClusterRequest.StreamFeed
-                || request instanceof ClusterRequest.GetInventory
-                || request instanceof ClusterRequest.GetIdentity))) {
-      String text = request.toString();
-      LOG.info(
-          "User {} at {} requests {}",
-          Printable.escapeText(guard.getGrant().user()),
-          channel.remoteAddress(),
-          Printable.escapeText(text.substring(0, Math.min(text.length(), MAX_LOGGED_LENGTH))));
-    }
+  /** Returns the callback that also audits the reply. */
+  private Consumer<Reply> logAdministration(Request request, Consumer<Reply> onReply) {
+    String text = AuditEvents.describeRequest(request);
+    LOG.info(
+        "User {} at {} requests {}",
+        Printable.escapeText(guard.getGrant().user()),
+        channel.remoteAddress(),
+        Printable.escapeText(text.substring(0, Math.min(text.length(), MAX_LOGGED_LENGTH))));
+    return guard.recordAdministration(request, onReply);
   }
 
   private @Nullable ClientSession openSession() {

@@ -104,6 +104,7 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
     LoopContext target = loops.get(Math.floorMod(peer.loopIndex(), loops.size()));
     LoopContext.Member member = target.findMember();
     if (target.getAuthenticator().findRole(channel) != Role.SERVER) {
+      target.getAuthenticator().logRefusedCertificate(channel);
       ChannelErrors.closeWithWarning(channel, "a peer needs a server certificate");
     } else if (isStandalone) {
       ChannelErrors.closeWithWarning(

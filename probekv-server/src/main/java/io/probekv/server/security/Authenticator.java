@@ -5,11 +5,14 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.probekv.core.auth.AuditEvents;
+import io.probekv.core.auth.AuditLog;
 import io.probekv.core.auth.Grant;
 import io.probekv.core.auth.PasswordVerifier;
 import io.probekv.core.auth.Role;
 import io.probekv.protocol.Printable;
 import io.probekv.server.loop.FatalErrors;
+import io.probekv.transport.Addresses;
 import io.probekv.transport.ConnectionOptions;
 import io.probekv.transport.TlsHandler;
 import java.io.IOException;
@@ -23,6 +26,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +40,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class Authenticator implements PasswordVerifier {
   /** No TLS: every connection has every permission. */
-  public static final Authenticator INSECURE = new Authenticator(null);
+  public static final Authenticator INSECURE = new Authenticator(null, AuditLog.NONE);
 
   private static final Logger LOG = LoggerFactory.getLogger(Authenticator.class);
+  private static final Pattern PASSWORD_PART = Pattern.compile("\\p{XDigit}{16}");
   private static final long POLL_INTERVAL_MS = 500;
   private static final int MAX_LOGGED_NAME_LENGTH = 64;
 
@@ -45,8 +51,24 @@ public final class Authenticator implements PasswordVerifier {
   private final Map<Channel, List<Grant>> grantsByChannel = new ConcurrentHashMap<>();
   private final AtomicLong lastFailureSecond = new AtomicLong(Long.MIN_VALUE);
 
-  private Authenticator(@Nullable CredentialWatcher watcher) {
+  private final AuditLog auditLog;
+
+  private Authenticator(@Nullable CredentialWatcher watcher, AuditLog auditLog) {
     this.watcher = watcher;
+    this.auditLog = auditLog;
+  }
+
+  /** Returns the authenticator to use instead, and audits the users that it starts with. */
+  public Authenticator withAuditLog(AuditLog log) {
+    if (watcher != null) {
+      getUsers().listGrants().forEach(grant -> recordUserEvent(log, "user_loaded", grant, ""));
+    }
+    return new Authenticator(watcher, log);
+  }
+
+  @Override
+  public AuditLog getAuditLog() {
+    return auditLog;
   }
 
   /**
@@ -62,7 +84,7 @@ public final class Authenticator implements PasswordVerifier {
         .register(meters);
     Gauge.builder("probekv.credentials.refused", () -> watcher.hasRefusedFiles() ? 1 : 0)
         .register(meters);
-    return new Authenticator(watcher);
+    return new Authenticator(watcher, AuditLog.NONE);
   }
 
   /** Polls the files on {@code executor}, which must not be a loop. */
@@ -78,10 +100,41 @@ public final class Authenticator implements PasswordVerifier {
   }
 
   void pollFiles() {
+    UserFile earlierUsers = getUsers();
     Objects.requireNonNull(watcher).pollUsers();
+    if (!earlierUsers.equals(getUsers())) {
+      recordUserChanges(earlierUsers, getUsers());
+    }
     grantsByChannel.forEach(
         (channel, grants) -> grants.forEach(grant -> closeIfRevoked(channel, grant)));
     watcher.pollFiles();
+  }
+
+  private void recordUserChanges(UserFile earlierUsers, UserFile users) {
+    for (Grant grant : users.listGrants()) {
+      Grant earlier = earlierUsers.findGrant(grant.user());
+      if (earlier == null) {
+        recordUserEvent(auditLog, "user_added", grant, "");
+      } else if (!earlier.equals(grant)) {
+        String passwordChange =
+            earlier.passwordDigest().equals(grant.passwordDigest()) ? "" : "; new password";
+        recordUserEvent(
+            auditLog, "user_changed", grant, passwordChange + "; was " + describeRights(earlier));
+      }
+    }
+    earlierUsers.listGrants().stream()
+        .filter(earlier -> users.findGrant(earlier.user()) == null)
+        .forEach(earlier -> recordUserEvent(auditLog, "user_removed", earlier, ""));
+  }
+
+  private static void recordUserEvent(AuditLog log, String name, Grant grant, String suffix) {
+    log.recordEvent(
+        new AuditLog.Event(
+            grant.user(), "", name, AuditLog.Result.SUCCESS, describeRights(grant) + suffix));
+  }
+
+  private static String describeRights(Grant grant) {
+    return "role " + grant.role().getLabel() + UserFile.formatAttributes(grant);
   }
 
   /** Returns why other servers cannot connect to this one with its credentials, or null. */
@@ -137,9 +190,18 @@ public final class Authenticator implements PasswordVerifier {
   /** Makes an accepted connection use TLS, if the server does. */
   public void secureChannel(Channel channel) {
     if (watcher != null) {
-      channel
-          .pipeline()
-          .addFirst(new TlsHandler(getCredentials().acceptContext().newEngine(channel.alloc())));
+      TlsHandler handler =
+          new TlsHandler(getCredentials().acceptContext().newEngine(channel.alloc()));
+      String address = formatAddress(channel);
+      handler
+          .handshakeFuture()
+          .addListener(
+              handshake -> {
+                if (handshake.cause() instanceof SSLHandshakeException) {
+                  recordFailedLogin("", address, "the TLS handshake failed");
+                }
+              });
+      channel.pipeline().addFirst(handler);
     }
   }
 
@@ -172,7 +234,6 @@ public final class Authenticator implements PasswordVerifier {
     }
     UserFile users = getUsers();
     if (users.authenticate(user, password) == null) {
-      logFailure(user);
       return null;
     }
     return users.findGrant(user);
@@ -185,19 +246,38 @@ public final class Authenticator implements PasswordVerifier {
 
   /** Logs that the certificate of {@code channel} grants no role. */
   public void logRefusedCertificate(Channel channel) {
-    logFailure(getSubjectAttribute(channel, "CN"));
+    logFailure(
+        getSubjectAttribute(channel, "CN"), formatAddress(channel), "the certificate was refused");
   }
 
-  /** Logs at most one failure a second, because anyone can cause them. */
-  private void logFailure(String user) {
+  @Override
+  public void recordFailure(String user, String address) {
+    logFailure(user, address, "wrong user or password");
+  }
+
+  private static String formatAddress(Channel channel) {
+    return channel.remoteAddress() == null ? "" : Addresses.formatAddress(channel.remoteAddress());
+  }
+
+  private void recordFailedLogin(String user, String address, String reason) {
+    auditLog.recordEvent(
+        new AuditLog.Event(user, address, AuditEvents.LOGIN, AuditLog.Result.FAILURE, reason));
+  }
+
+  /** Audits each failure, but logs at most one a second, because anyone can cause them. */
+  private void logFailure(String user, String address, String reason) {
+    // A client may have swapped the arguments of AUTH, also with a mistyped password.
+    boolean mayBePassword =
+        getUsers().findGrant(user) == null
+            && (PASSWORD_PART.matcher(user).find() || getUsers().isPassword(user.strip()));
+    String name =
+        mayBePassword
+            ? "(a password)"
+            : user.substring(0, Math.min(user.length(), MAX_LOGGED_NAME_LENGTH));
+    recordFailedLogin(name, address, reason);
     long second = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
     if (lastFailureSecond.getAndSet(second) != second) {
-      // A client may have swapped the arguments of AUTH.
-      String name =
-          getUsers().isPassword(user.strip())
-              ? "(a password)"
-              : user.substring(0, Math.min(user.length(), MAX_LOGGED_NAME_LENGTH));
-      LOG.warn("Authentication failed for user '{}'", Printable.escapeText(name));
+      LOG.warn("Authentication failed for user '{}' at {}", Printable.escapeText(name), address);
     }
   }
 

@@ -91,6 +91,10 @@ final class UserFile {
         + (grant.isBatch() ? " priority=batch" : "");
   }
 
+  List<Grant> listGrants() {
+    return usersByName.values().stream().map(User::grant).toList();
+  }
+
   boolean isEmpty() {
     return usersByName.isEmpty();
   }

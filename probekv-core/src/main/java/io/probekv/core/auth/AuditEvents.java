@@ -1,0 +1,99 @@
+package io.probekv.core.auth;
+
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.InspectRequest;
+import io.probekv.protocol.client.Request;
+import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.feed.FeedRequest;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Names the requests that the {@link AuditLog} shows. */
+public final class AuditEvents {
+  public static final String LOGIN = "login";
+  public static final String ACCESS_DENIED = "access_denied";
+  public static final String BACKUP = "backup";
+  public static final String RESTORE = "restore";
+  public static final String FEED_SUBSCRIPTION = "feed_subscription";
+
+  /** A part of a long job, such as one page of a backup. */
+  record Activity(String name, String detail) {}
+
+  private AuditEvents() {}
+
+  /** Returns whether {@code request} changes the cluster or ends another client's transaction. */
+  public static boolean isAdministration(Request request) {
+    return request instanceof InspectRequest.Kill
+        || (request instanceof ClusterRequest
+            && Role.READ_WRITE.checkRequest(request) != null
+            && !(request instanceof ClusterRequest.GetInventory
+                || request instanceof ClusterRequest.GetIdentity));
+  }
+
+  /** Returns the event of an administrative request, such as {@code set_server_state}. */
+  static String getName(Request request) {
+    return request instanceof ClusterRequest.Feed
+        ? "set_feed_retention"
+        : request
+            .getClass()
+            .getSimpleName()
+            .replaceAll("(?<=.)(?=\\p{Upper})", "_")
+            .toLowerCase(Locale.ROOT);
+  }
+
+  /**
+   * Describes an administrative request. Only types that are known to hold no secret show their
+   * components.
+   */
+  public static String describeRequest(Request request) {
+    boolean isPublic =
+        request instanceof InspectRequest.Kill
+            || request instanceof ClusterRequest.Initialize
+            || request instanceof ClusterRequest.Join
+            || request instanceof ClusterRequest.SetServerState
+            || request instanceof ClusterRequest.Split
+            || request instanceof ClusterRequest.TrustDisk
+            || request instanceof ClusterRequest.LossRequest
+            || request instanceof ClusterRequest.FinalizeUpgrade
+            || request instanceof ClusterRequest.TransferLeader
+            || request instanceof ClusterRequest.Feed;
+    return isPublic ? request.toString() : request.getClass().getSimpleName();
+  }
+
+  /** Returns the job to which {@code request} belongs, or null. A client chooses its labels. */
+  static @Nullable Activity findActivity(Request request) {
+    if (request instanceof TxnRequest.Read read) {
+      return findRestore(read.begin());
+    }
+    if (request instanceof TxnRequest.Commit commit) {
+      return findRestore(commit.begin());
+    }
+    if (request instanceof TxnRequest.LongScan longScan) {
+      return findExport(longScan.scan());
+    }
+    if (request instanceof TxnRequest.Scan scan) {
+      return findExport(scan);
+    }
+    if (request instanceof ClusterRequest.StreamFeed
+        || (request instanceof ClusterRequest.Feed feed
+            && feed.request() instanceof FeedRequest.Read)) {
+      return new Activity(FEED_SUBSCRIPTION, "");
+    }
+    return request instanceof TxnRequest.RaiseTime
+        ? new Activity("raise_time", request.toString())
+        : null;
+  }
+
+  private static @Nullable Activity findRestore(@Nullable TxnOptions begin) {
+    return begin != null && begin.label().equals(RESTORE) ? new Activity(RESTORE, "") : null;
+  }
+
+  private static @Nullable Activity findExport(TxnRequest.Scan scan) {
+    TxnOptions begin = scan.begin();
+    if (begin != null && begin.label().equals(BACKUP)) {
+      return new Activity(BACKUP, "prefix " + scan.prefix());
+    }
+    return scan.prefix().hasHashTag() ? null : new Activity("scan", "prefix " + scan.prefix());
+  }
+}
