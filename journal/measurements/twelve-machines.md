@@ -8,3 +8,60 @@ One machine cannot answer these, because its packets cost no queue and it has a 
 2. Why does a hop take longer as payments rise, while the loops are a third busy? The candidates are the network's own queues, threads that wait for a CPU, the packet gap, and the load generators.
 
 The smallest cluster for that is the twelve servers and six eight-core generators. Every machine records its network floor, and each thread's time on and waiting for a CPU.
+
+## Answer
+
+**Twelve machines commit 150,000 payments a second at a p50 of 23 to 28 ms and a p99 of 60 to 80 ms, so they miss the SLO.** Most of that is the network floor, and the floor follows the time that the hosts withhold.
+Four round trips of a UDP echo, without probekv's threads, took 10.5 ms (p99 23) on the idle machines, and up to 41 ms (p99 216) beside the load. A payment's median was the floor's plus 6 to 13 ms in the warm runs.
+
+`884df1a4` ran on AMD EPYC virtual machines whose traffic passes through user-space tunnels, with 48 shards, an 8 GiB heap, 64 fee accounts and 2,000 wallets. Every audit passed. Each row is 12 s.
+p50 and p99 are the medians over the generators' seconds, so **a whole step's p99 is higher**: 106 ms in run 3, and 89 ms at the top of run 5. The waits are seconds a second on run queues, summed over a server's loops.
+
+| Run | Offered/s | Loops pinned | p50, p99 in ms | Failed | Floor: p50, p99 | Steal %: mean, worst server | Loops: on a CPU, waiting | Packets/s | Gap, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| 1: defaults, just started, 40 million accounts | 40,000 | | 25, 262 | 35 | 27, 166 | 17, 54 | 1.5, 0.9 | 8,300 | 0.9 |
+| | 120,000 | | 49, 948 | 25,366 | 37, 179 | 17, 57 | 2.1, 1.8 | 9,100 | 1.4 |
+| | 150,000 | | 50, 1,044 | 61,537 | 31, 149 | 15, 53 | 2.2, 1.9 | 9,000 | 1.3 |
+| | 150,000 | | 35, 125 | 13,409 | 19, 62 | 9, 22 | 2.3, 1.8 | 9,500 | 1.6 |
+| 2: the same servers, warm | 100,000 | Yes | 26, 73 | 0 | 20, 58 | 14, 28 | 2.1, 1.0 | 10,100 | 1.9 |
+| | 100,000 | | 28, 84 | 0 | 20, 65 | 13, 27 | 2.0, 1.5 | 10,000 | 1.8 |
+| | 100,000 | Yes | 26, 65 | 0 | 17, 50 | 10, 16 | 2.2, 1.1 | 10,100 | 2.1 |
+| | 100,000 | | 25, 148 | 883 | 16, 105 | 7, 35 | 2.0, 1.6 | 9,700 | 1.8 |
+| | 100,000 | Yes | 19, 46 | 0 | 12, 44 | 4, 22 | 2.2, 1.0 | 9,400 | 1.7 |
+| 3: the same | 150,000 | | 29, 69 | 0 | 19, 78 | 11, 48 | 2.1, 1.6 | 9,300 | 1.7 |
+| | 150,000 | Yes | 23, 62 | 0 | 16, 48 | 8, 24 | 2.4, 1.0 | 9,400 | 1.9 |
+| | 150,000 | | 28, 79 | 0 | 17, 51 | 9, 22 | 2.1, 1.7 | 9,400 | 1.6 |
+| | 150,000 | Yes | 23, 70 | 0 | 16, 55 | 7, 28 | 2.4, 1.0 | 9,500 | 2.0 |
+| 4: `--loops 3 --max-packet-rate 5000`, one client thread, 4 million accounts | 150,000 | | 24, 66 | 0 | 11, 49 | 6, 26 | 1.7, 0.2 | 4,800 | 3.3 |
+| | 150,000 | | 23, 60 | 0 | 10, 24 | 5, 15 | 1.6, 0.2 | 4,700 | 3.3 |
+| | 150,000 | | 23, 61 | 0 | 10, 23 | 5, 19 | 1.7, 0.2 | 5,000 | 3.5 |
+| 5: that, with the default packet rate | 150,000 | | 26, 97 | 61 | 16, 44 | 7, 20 | 1.7, 0.5 | 10,000 | 1.3 |
+| | 150,000 | Yes | 23, 66 | 0 | 15, 36 | 7, 18 | 1.8, 0.3 | 10,100 | 1.0 |
+| | 150,000 | | 24, 73 | 117 | 15, 40 | 7, 18 | 1.7, 0.5 | 10,000 | 1.4 |
+| | 150,000 | Yes | 20, 58 | 0 | 13, 27 | 5, 15 | 1.8, 0.3 | 10,100 | 1.5 |
+| | 150,000 | | 24, 76 | 0 | 14, 37 | 6, 16 | 1.6, 0.5 | 9,800 | |
+
+Runs 1 to 3 had two client threads on each generator. Pinning gave each loop a CPU of its own with `taskset`, and alternated within a run. `d019e2ef` had 54 and 180 ms at 150,000/s, on other hosts and days, so the two are not a controlled comparison.
+
+## Where the time goes, at 150,000 a second
+
+| Part of a typical payment | Run 3, unpinned | Run 4 | How it is known |
+|---|---|---|---|
+| The idle network: eight hops | 10.5 ms | 10.5 ms | The floor without load |
+| The network's queues and the hosts' steal time | 7 to 8 ms | None | The floor beside the load |
+| The packet gap | About 6 ms | About 11 ms | Computed: seven hops wait half a gap each |
+| A log sync | 0.5 ms | 0.5 ms | `log_sync_seconds` |
+| Loops, their run queues and hand-offs | About 4 ms | About 1 ms | The remainder |
+
+A server's six loops use 2.2 of its eight cores, its tunnel 1.2, and its virtual network device 0.3 to 0.8. Two fifths are idle. A generator uses 1.1 cores, so **generators are no limit**, as had been suspected.
+
+- **The floor is idle at 5,000 packets a second, and not at 10,000.** The lower budget moves the same time into the gap, so the median stays. Its tail was shorter, in one run.
+- **Loops wait for a CPU although others are idle.** The guest's scheduler moves them among virtual CPUs that the host must first wake. Pinning lowered p50 by 3 to 6 ms at 150,000/s in every alternation, and three loops wait a third as long as six.
+- **Group transfers and transfers decide p99.** Their medians are 45 to 50 and 33 ms, so half of the former alone use half of the SLO's 1%.
+- **A collection takes 9 to 29 ms** with this heap, every 18 s on each server.
+- **Run 1 collapsed when three servers lost 35 to 54% of their CPU time:** two fifths of the group transfers failed, and 110,000 checkouts were refused. It had not recovered 12 s after the steal time fell.
+
+## Wrong guesses
+
+- **The simulator's fitted delay,** which grows with the messages. The median hardly depends on the payments: it is 23 to 28 ms from 40,000 to 150,000 a second at equal steal time. The prediction of 42 ms was too high.
+- **That the loops or the generators queue.** Neither does.
