@@ -249,14 +249,15 @@ public final class ShardDetector {
    */
   private List<WaitEdge> listProbeEdges(List<Waiter> waiters, ProbeAttachment header) {
     Map<LockOwner, WaitEdge> edges = new LinkedHashMap<>();
-    for (Waiter waiter : waiters) {
+    for (int i = 0; i < waiters.size() && edges.size() <= header.width(); i++) {
+      Waiter waiter = waiters.get(i);
       Lock lock = waiter.getLock();
       for (Hold hold : lock.hasManyHolders() ? List.<Hold>of() : lock.listHolds()) {
         LockOwner holder = hold.getOwner();
         if (holder != waiter.getOwner()
             && holder.getAge() <= header.priority()
             && edges.size() <= header.width()) {
-          edges.putIfAbsent(holder, graph.createHolderEdge(waiter, hold));
+          edges.computeIfAbsent(holder, unused -> graph.createHolderEdge(waiter, hold));
         }
       }
     }

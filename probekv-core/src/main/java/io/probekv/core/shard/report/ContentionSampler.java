@@ -1,5 +1,7 @@
 package io.probekv.core.shard.report;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import io.probekv.core.lock.Hold;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.Waiter;
@@ -14,7 +16,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -109,19 +110,45 @@ public final class ContentionSampler {
       return List.of();
     }
     Map<Key, Backlog> backlogsByKey = new LinkedHashMap<>();
-    for (Lock lock : locks.getTable().getContendedLocks()) {
-      long sinceMs = ShardTransaction.getWaitStartMs(Objects.requireNonNull(lock.getHead()));
-      backlogsByKey.put(lock.getKey(), new Backlog(lock.getKey(), lock.getWaiterCount(), sinceMs));
+    for (Lock lock : listLongestQueues(locks.getTable().getContendedLocks())) {
+      backlogsByKey.put(lock.getKey(), createBacklog(lock.getKey(), lock));
     }
     locks
         .getPermits()
         .forEachDeferredCall(
-            (key, sinceMs) ->
-                backlogsByKey.merge(key, new Backlog(key, 1, sinceMs), Backlog::mergeWith));
+            (key, sinceMs) -> {
+              Backlog earlier = backlogsByKey.get(key);
+              earlier =
+                  earlier == null ? createBacklog(key, locks.getTable().findLock(key)) : earlier;
+              backlogsByKey.put(key, earlier.mergeWith(new Backlog(key, 1, sinceMs)));
+            });
     return backlogsByKey.values().stream()
         .sorted(Comparator.comparingInt(Backlog::waiterCount).reversed())
         .limit(MAX_KEYS_PER_SHARD)
         .toList();
+  }
+
+  /** Wide requests contend for tens of thousands of locks, so it reads only each one's count. */
+  private static List<Lock> listLongestQueues(Collection<Lock> contendedLocks) {
+    List<Lock> longest = new ArrayList<>();
+    for (Lock lock : contendedLocks) {
+      int index = longest.size();
+      while (index > 0 && longest.get(index - 1).getWaiterCount() < lock.getWaiterCount()) {
+        index--;
+      }
+      if (index < MAX_KEYS_PER_SHARD) {
+        longest.add(index, lock);
+        longest.subList(Math.min(longest.size(), MAX_KEYS_PER_SHARD), longest.size()).clear();
+      }
+    }
+    return longest;
+  }
+
+  private static Backlog createBacklog(Key key, @Nullable Lock lock) {
+    Waiter head = lock == null ? null : lock.getHead();
+    return lock == null || head == null
+        ? new Backlog(key, 0, Long.MAX_VALUE)
+        : new Backlog(key, lock.getWaiterCount(), ShardTransaction.getWaitStartMs(head));
   }
 
   private ContentionReport createSample(Backlog backlog, @Nullable Lock lock, long intervalMs) {
