@@ -135,9 +135,7 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
     frames.appendEmptyFrame();
     encodeRequest(frames.beginMessage(), requestId, request);
     frames.endFrame();
-    if (!flusher.tryFlushNow()) {
-      flusher.recordRequest(request instanceof TxnRequest.TryLock);
-    }
+    flusher.recordUrgentRequest();
   }
 
   private void flushRequests() {

@@ -31,23 +31,23 @@ final class RequestFlusher {
     gapMicros = gapMs * 1000L;
   }
 
-  /** Follows each request. One that {@code isUrgent} ends the gap. */
-  void recordRequest(boolean isUrgent) {
+  /** Follows each request. */
+  void recordRequest(boolean endsGap) {
     hasRequests = true;
-    if (isUrgent || hasInputSinceFlush || gapMicros == 0) {
+    if (endsGap || hasInputSinceFlush || gapMicros == 0) {
       queueFlush();
     } else if (!isFlushQueued && !isTimerScheduled) {
       flushAfterGap();
     }
   }
 
-  /** Flushes inside this call, unless there is a gap or the previous flush has just ended. */
-  boolean tryFlushNow() {
-    if (gapMicros > 0 || runtime.getMonotonicMicros() - lastFlushMicros < MIN_INTERVAL_MICROS) {
-      return false;
+  /** Flushes inside this call, unless the previous flush has just ended. */
+  void recordUrgentRequest() {
+    if (runtime.getMonotonicMicros() - lastFlushMicros < MIN_INTERVAL_MICROS) {
+      recordRequest(true);
+    } else {
+      runFlush();
     }
-    runFlush();
-    return true;
   }
 
   void recordInput() {

@@ -27,7 +27,11 @@ public final class PacketPacer {
 
   private static final long MIN_PERIOD_MICROS = 40_000;
 
+  /** This share of the packet rate may end a gap. The gap of the others grows to make up for it. */
+  private static final double URGENT_SHARE = 0.3;
+
   private final AtomicLong packetCount = new AtomicLong();
+  private final AtomicLong remainingUrgentCount = new AtomicLong();
   private volatile int maxPacketRate = DEFAULT_PACKET_RATE;
   private volatile long gapMicros;
   private long periodStartMicros;
@@ -50,6 +54,11 @@ public final class PacketPacer {
     return gapMicros;
   }
 
+  /** Returns whether a packet of urgent work may be sent before its gap has passed. */
+  public boolean tryAcquireUrgentPacket() {
+    return remainingUrgentCount.getAndDecrement() > 0;
+  }
+
   /** Adjusts the gap to the packets since the previous adjustment, unless that was too recent. */
   public void updateGap(int serverCount, long nowMicros) {
     long periodMicros = nowMicros - periodStartMicros;
@@ -64,6 +73,9 @@ public final class PacketPacer {
     double limitMicros = Math.min(MAX_GAP_MICROS, connectionCount * 1e6 / maxPacketRate);
     gapMicros =
         (long) Math.max(0, Math.min(limitMicros, (gapMicros + IDLE_MICROS) * factor - IDLE_MICROS));
+    remainingUrgentCount.set(
+        (long)
+            (URGENT_SHARE * Math.min(periodMicros, 2 * MIN_PERIOD_MICROS) / 1e6 * maxPacketRate));
     periodStartMicros = nowMicros;
     periodStartPacketCount = totalCount;
   }

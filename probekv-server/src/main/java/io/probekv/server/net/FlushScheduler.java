@@ -31,8 +31,20 @@ final class FlushScheduler {
     this.flush = flush;
   }
 
-  /** Flushes after the urgent work at hand, which interrupts the turn. */
+  /** Interrupts the turn to flush, unless the pacer has no packet left that may end the gap. */
   void flushUrgently() {
+    if (isUrgentFlushQueued) {
+      return;
+    }
+    long gapMicros = getRemainingGapMicros();
+    if (gapMicros < MIN_DELAY_MICROS || loop.getPacketPacer().tryAcquireUrgentPacket()) {
+      queueUrgentFlush();
+    } else {
+      flushWithin(gapMicros);
+    }
+  }
+
+  private void queueUrgentFlush() {
     if (!isUrgentFlushQueued) {
       isUrgentFlushQueued = true;
       loop.runAtUrgentFlush(urgentFlushTask);
@@ -41,7 +53,7 @@ final class FlushScheduler {
 
   void flushAtTurnEnd() {
     if (loop.isUrgent()) {
-      flushUrgently();
+      queueUrgentFlush();
     } else if (dueMicros != 0) {
       dueMicros = 0;
       cancelTimer();
@@ -51,10 +63,15 @@ final class FlushScheduler {
 
   /** Flushes once the gap after the previous packet has passed. */
   void flushAfterGap() {
-    if (dueMicros != 0 || loop.isUrgent()) {
-      flushWithin(
-          lastFlushMicros + loop.getPacketPacer().getGapMicros() - loop.getMonotonicMicros());
+    if (loop.isUrgent()) {
+      flushUrgently();
+    } else if (dueMicros != 0) {
+      flushWithin(getRemainingGapMicros());
     }
+  }
+
+  private long getRemainingGapMicros() {
+    return lastFlushMicros + loop.getPacketPacer().getGapMicros() - loop.getMonotonicMicros();
   }
 
   /** Flushes with the next packet, or else after {@code delayMicros}. */

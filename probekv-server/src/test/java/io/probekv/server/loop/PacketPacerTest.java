@@ -21,6 +21,19 @@ class PacketPacerTest {
   }
 
   @Test
+  void urgentPacketsEndGapsOnlyWithinTheirShareOfTheRate() {
+    PacketPacer urgentPacer = new PacketPacer();
+    for (int period = 1; period <= 2; period++) {
+      urgentPacer.updateGap(12, period * 50_000L);
+      int acquiredCount = 0;
+      for (int i = 0; i < 1000; i++) {
+        acquiredCount += urgentPacer.tryAcquireUrgentPacket() ? 1 : 0;
+      }
+      assertThat(acquiredCount).isBetween(149, 150);
+    }
+  }
+
+  @Test
   void gapEndsWhenTheLoadFallsBelowTheLimit() {
     runForOneSecond(12, 20, 200_000);
     assertThat(pacer.getGapMicros()).isPositive();

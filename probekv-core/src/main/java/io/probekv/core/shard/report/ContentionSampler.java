@@ -1,7 +1,5 @@
 package io.probekv.core.shard.report;
 
-import java.util.ArrayList;
-import java.util.Collection;
 import io.probekv.core.lock.Hold;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.Waiter;
@@ -12,6 +10,8 @@ import io.probekv.protocol.ContentionReport;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.cluster.ShardStats;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
