@@ -47,4 +47,4 @@ Quiescence only postpones elections, and reads still confirm the leadership, so 
 ## A test that depends on the order of ticks
 
 The first version visited active groups in insertion order, and `SheddingTest`'s slowdown of 10 then got a fourth transfer. That case [holds in 20 of 24 seeds](slow-machines.md#a-fourth-transfer), and held in 9 of 12 with the new order,
-so the order had changed only the test's draw. Loops without idle groups now keep their earlier order, and the unchanged test passes again. That fixes nothing in the detector: any change of timing can fail it.
+so the order had changed only the test's draw. Loops without idle groups then kept their earlier order, which fixed nothing in the detector. That special case is deleted again.

@@ -261,9 +261,6 @@ public final class ShardHost {
   }
 
   private List<Shard> listDueShards() {
-    if (shards.size() <= IDLE_SHARDS_PER_TICK) {
-      return List.copyOf(shards.values());
-    }
     return IntStream.concat(
             Arrays.stream(tickSchedule.listActiveIds()),
             Arrays.stream(tickSchedule.takeIdleIds(IDLE_SHARDS_PER_TICK)))
