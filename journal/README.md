@@ -414,7 +414,6 @@ Patches that were not merged. Each applies to its base commit with `git apply`.
 - [count-elections.sh](experiments/count-elections.sh)
 - [cycle-lifetime-off](experiments/cycle-lifetime-off.patch). Base commit: e4e2f338
 - [deferred-follower-coalescing](experiments/deferred-follower-coalescing.patch). Base commit: 94592b37
-- [exclusion-records](experiments/exclusion-records.patch). Base commit: 06a88e06b87fc33791c33d4b894a0af57c3a4715
 - [failure-reasons](experiments/failure-reasons.patch). Base commit: b521a98b
 - [fewer-periodic-packets](experiments/fewer-periodic-packets.patch). Base commit: 2ef02320
 - [fleet-loops](experiments/fleet-loops.patch). Base commit: bc568736

@@ -50,6 +50,29 @@ group of fewer than h. A restart with a missing machine must also start 10 s abo
 
 Causal order alone is not enough: two commits on different shards can be related only through a client, which passes no timestamp.
 
+## A lease with suspensions was rejected too
+
+Argued only: neither built nor modelled. A lease from three servers gives up A always. The idea of an [exclusion record](exclusion-records.md), a promise that is revoked at a witness
+before it is broken, gives it up only when the others fail at once. That is still one failure that serves today: two voters that lose all other servers together would stop after 10 s.
+The proof above shows that every automatic resumption has such a case. **So the two goals conflict, and the one that stops nothing new wins.** The remedy stays one `trust-disk`, which `status` names.
+
+1. **Lease.** Every 2 s, each server asks two others to save its time. It issues and acknowledges no timestamp more than 10 s above a time that three servers, itself included, have saved. It prefers its witness candidates, and tries all others if those are silent.
+2. **Suspension.** A server that reaches fewer than five servers, itself included, asks two others to sync a *suspension* for it. From then on it needs no lease. It ends the suspension by first obeying the lease again, and then telling them.
+3. **Cold start.** If the logs do not cover all shards, exactly one server of the merged maps is missing, and no report has a suspension, the time starts 10 s above the highest saved time. Otherwise today's rule applies.
+
+Each timestamp is within 10 s of a time on three disks, or follows a suspension on three disks. One of those is missing and one may be old, so the third reports it. No wall clock is involved.
+The missing machine's own shards wait for it, or use their exclusion records, and their timestamps are below the new time too.
+
+| Point | Detail |
+|---|---|
+| What stops that serves today | Two servers that lose all others within one renewal, after 10 s. A cluster of four that splits into halves is the likely case, so clusters of three or four should stay suspended, and keep today's rule. |
+| More missing machines | A lease from h servers allows h - 2. At 400 servers a power loss may well leave several, so h should grow with the cluster, to about 6. |
+| A server that is in no answering map | A join must be saved by three servers before the newcomer counts toward a lease. |
+| Upgrade | The rule may be used only once the map records that every server obeys the lease. |
+| The 10 s step | It shortens TTLs and record deadlines by up to 10 s, unless the start waits that long. Power losses usually last longer, and then there is no step. |
+| Cost at 1,000 servers | Two requests and replies for each server every 2 s, and one save of the `clock` file |
+| To check first | `bin/simulate restarts`, whose two surviving voters must then either hold a suspension or stop |
+
 ## The rule
 
 A server without the time reports each of its shard logs: the last position, the newest and the committed membership, the slots after every logged split, and whether the replica is

@@ -44,7 +44,8 @@ public final class ExclusionModel {
     WITNESSES_REVOKE_AFTER_A_CLAIM(1, 1, true),
     HOLDER_OBEYS_REPLACED_PROCESS(1, 1, true),
     AUTHOR_DOES_NOT_ADOPT(1, 2, false),
-    HOLDER_KEEPS_UNCONFIRMED_RECORDS(1, 2, false),
+    RECOVERING_HOLDER_KEEPS_RECORDS(1, 2, false),
+    RECORD_OF_THE_HOLDER_IS_NOT_REVOKED(2, 2, true),
     TWO_DISKS_ARE_OLD_AT_ONCE(1, 2, false);
 
     final Bounds bounds;
@@ -54,7 +55,10 @@ public final class ExclusionModel {
     }
   }
 
-  /** {@code hasDuplicate} lets the process whose disk is replaced keep running. */
+  /**
+   * {@code hasDuplicate} lets the process whose disk is replaced first keep running. With a second
+   * disk fault, C is absent throughout.
+   */
   record Bounds(
       int maxTerm,
       int maxLogLength,
@@ -63,7 +67,11 @@ public final class ExclusionModel {
       int diskFaultCount,
       boolean hasDuplicate,
       boolean hasPromotion,
-      boolean hasSnapshots) {}
+      boolean hasSnapshots) {
+    boolean isThirdVoterAbsent() {
+      return hasDuplicate && diskFaultCount > 1;
+    }
+  }
 
   enum Action {
     CAMPAIGN,
@@ -104,7 +112,7 @@ public final class ExclusionModel {
       TARGET_TERM = 22,
       TARGET_INDEX = 23,
       IS_USABLE = 24,
-      IS_CONFIRMED = 26,
+      MUST_REVOKE = 26,
       BLOCK_SIZE = 28;
   static final int LEARNER = 3, DUPLICATE = 4, NOBODY = 3;
   static final int COMMITTED = 5 * BLOCK_SIZE,
@@ -278,7 +286,7 @@ public final class ExclusionModel {
 
   void visitSuccessors(byte[] state, Visitor visitor) {
     for (int process = 0; process <= DUPLICATE; process++) {
-      if (!isPresent(state, process)) {
+      if (!isActive(state, process)) {
         continue;
       }
       if (state[getOffset(process) + ROLE] == RECOVERING) {
@@ -288,7 +296,7 @@ public final class ExclusionModel {
         visitLocalRecordSteps(state, process, visitor);
       }
       for (int peer = 0; peer <= DUPLICATE; peer++) {
-        if (isPresent(state, peer) && getServer(state, peer) != getServer(state, process)) {
+        if (isActive(state, peer) && getServer(state, peer) != getServer(state, process)) {
           visitExchanges(state, process, peer, visitor);
         }
       }
@@ -296,6 +304,10 @@ public final class ExclusionModel {
         visitFaults(state, process, visitor);
       }
     }
+  }
+
+  boolean isActive(byte[] state, int process) {
+    return isPresent(state, process) && !(process == 2 && bounds.isThirdVoterAbsent());
   }
 
   static boolean isPresent(byte[] state, int process) {
@@ -404,6 +416,7 @@ public final class ExclusionModel {
       boolean isSymmetric = id == 0 && (process == 2 || (process == 0 && holder == 2));
       if (id < bounds.recordCount
           && !isSymmetric
+          && isActive(state, holder)
           && canRecover(state)
           && process != LEARNER
           && !hasPromotion(state, block)
@@ -625,8 +638,8 @@ public final class ExclusionModel {
         if (isHeld && mutation != Mutation.AUTHOR_DOES_NOT_ADOPT) {
           next[block + OWN + id] = BINDING;
         }
-      } else if (state[AUTHORS + id] == peerServer && state[block + HELD + id] == 1) {
-        next[block + IS_CONFIRMED + id] = (byte) (state[peerBlock + OWN + id] == 0 ? 0 : 1);
+      } else if (state[AUTHORS + id] == peerServer && state[HOLDERS + id] == process) {
+        next[block + MUST_REVOKE + id] = (byte) (state[peerBlock + OWN + id] == 0 ? 0 : 1);
       }
     }
     visitor.visitSuccessor(next, Action.ASK, process, peer);
@@ -646,8 +659,17 @@ public final class ExclusionModel {
     for (int id = 0; id < state[RECORD_COUNT]; id++) {
       if (state[block + IS_USABLE + id] == 1
           && (state[DECISIONS + id] != REVOKED || mutation == Mutation.WITNESSES_ARE_NOT_ASKED)) {
-        holderRecoveryCount++;
         byte[] next = state.clone();
+        int other = 1 - id;
+        if (state[block + MUST_REVOKE + other] == 1
+            && state[AUTHORS + other] == state[HOLDERS + id]
+            && mutation != Mutation.RECORD_OF_THE_HOLDER_IS_NOT_REVOKED) {
+          if (state[DECISIONS + other] == CLAIMED) {
+            continue;
+          }
+          next[DECISIONS + other] = REVOKED;
+        }
+        holderRecoveryCount++;
         next[DECISIONS + id] = CLAIMED;
         finishRecovery(next, process, visitor);
       }
@@ -657,16 +679,15 @@ public final class ExclusionModel {
   void finishRecovery(byte[] next, int process, Visitor visitor) {
     int block = getOffset(process);
     next[block + HAS_VOTED] = 1;
-    for (int id = 0; id < 2 && mutation != Mutation.HOLDER_KEEPS_UNCONFIRMED_RECORDS; id++) {
-      next[block + HELD + id] &= next[block + IS_CONFIRMED + id];
-    }
     enterRole(next, block, FOLLOWER);
     if (next[FAULTY_SERVER] == process) {
       next[VIOLATION] = (byte) (hasCommits(next, block, next[COMMITTED_AT_FAULT]) ? 0 : 3);
       next[COMMITTED_AT_FAULT] = 0;
       next[FAULTY_SERVER] = NOBODY;
       // The field holds the length plus one, so that 0 means no recovery.
-      next[RECOVERED_LENGTH] = (byte) (bounds.hasDuplicate ? getLength(next, block + LOG) + 1 : 0);
+      if (next[DUPLICATE_OWNER] == process) {
+        next[RECOVERED_LENGTH] = (byte) (getLength(next, block + LOG) + 1);
+      }
     }
     visitor.visitSuccessor(next, Action.FINISH_RECOVERY, process, process);
   }
@@ -678,6 +699,9 @@ public final class ExclusionModel {
       next[REBOOT_COUNT]++;
       next[INCARNATIONS + server]++;
       stopProcess(next, block, RECOVERING);
+      for (int id = 0; id < state[RECORD_COUNT]; id++) {
+        removeHeldRecord(next, server, id);
+      }
       visitor.visitSuccessor(next, Action.REBOOT, server, server);
     }
     if (state[FAULT_COUNT] == bounds.diskFaultCount
@@ -685,7 +709,7 @@ public final class ExclusionModel {
       return;
     }
     byte[] empty = state.clone();
-    if (bounds.hasDuplicate) {
+    if (bounds.hasDuplicate && state[FAULT_COUNT] == 0) {
       empty[DUPLICATE_OWNER] = (byte) server;
       System.arraycopy(state, block, empty, getOffset(DUPLICATE), BLOCK_SIZE);
       empty[getOffset(DUPLICATE) + CLAIMS + server] = state[INCARNATIONS + server];
@@ -720,7 +744,10 @@ public final class ExclusionModel {
     }
     visitImages(image, server, id + 1, visitor);
     boolean isAuthor = image[AUTHORS + id] == server;
-    if (isAuthor || (image[HOLDERS + id] == server && image[WAS_HELD + id] == 1)) {
+    if (isAuthor
+        || (image[HOLDERS + id] == server
+            && image[WAS_HELD + id] == 1
+            && mutation == Mutation.RECOVERING_HOLDER_KEEPS_RECORDS)) {
       byte[] next = image.clone();
       next[getOffset(server) + (isAuthor ? OWN : HELD) + id] = 1;
       visitImages(next, server, id + 1, visitor);
@@ -729,8 +756,10 @@ public final class ExclusionModel {
 
   /** Resets the fields that no later step reads, such as incarnations that can refuse nothing. */
   void normalizeState(byte[] state) {
-    if (state[FAULT_COUNT] == bounds.diskFaultCount) {
+    if (mutation != Mutation.RECOVERING_HOLDER_KEEPS_RECORDS) {
       state[WAS_HELD] = state[WAS_HELD + 1] = 0;
+    }
+    if (state[FAULT_COUNT] == bounds.diskFaultCount) {
       for (int field = 0; field < 9; field++) {
         boolean showsLeader = field % 3 == 0 && field > 0 && state[LEADER_LOGS + field] > 0;
         state[LEADER_LOGS + field] = (byte) (showsLeader ? 1 : 0);

@@ -14,6 +14,7 @@ public enum SeedRange {
   ATTEMPTS(250_000, "250000 to 499999 modulo 10^6, positive", "Faults between a commit's attempts"),
   FEED(500_000, "500000 to 749999 modulo 10^6", "Change feed, backup and slow scans"),
   TIMESTAMPS(750_000, "750000 to 999999 modulo 10^6, positive", "Clock steps and late TTL changes"),
+  OUTAGES(50_000_000_000L, "5*10^10 up to 10^11, also raft", "Reboots during an outage"),
   SLOW_COORDINATORS(100_000_000_000L, "10^11 up to 2*10^11", "Slow coordinators, with stripes"),
   REPEATS(200_000_000_000L, "2*10^11 up to 4*10^11", "Repeated payments with short record TTLs"),
   FALSE_SUSPICIONS(400_000_000_000L, "4*10^11 up to 5*10^11", "Failure detectors suspect too soon"),
@@ -53,7 +54,7 @@ public enum SeedRange {
       case ATTEMPTS, TIMESTAMPS -> seed > 0 && quarterStart == firstSeed;
       case FORCED_WAITS -> Math.floorMod(seed, 250_000L) / 50_000 * 50_000 == firstSeed;
       case FEED -> quarterStart == firstSeed;
-      case SLOW_COORDINATORS, REPEATS -> seed / firstSeed == 1;
+      case OUTAGES, SLOW_COORDINATORS, REPEATS -> seed / firstSeed == 1;
       case FALSE_SUSPICIONS -> seed >= firstSeed && seed < ACCEPTED_LOSS.firstSeed;
       case ACCEPTED_LOSS, INTERRUPTED_LOSS -> seed >= firstSeed && seed < EARLY_RELEASE.firstSeed;
       case EARLY_RELEASE -> seed >= firstSeed || seed <= -firstSeed;

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -32,8 +33,15 @@ final class LocalFaults {
     EMPTY_DISK,
     OLD_DISK,
     DAMAGED_DISK,
+    REBOOT_DURING_OUTAGE,
     SPLIT
   }
+
+  /** With fewer, some voter has no witness, and resumes only after a clean stop. */
+  private static final int MIN_WITNESSED_SERVER_COUNT = 6;
+
+  private static final long EXCLUSION_MS = 4000;
+  private static final Duration RESUMPTION_TIMEOUT = Duration.ofSeconds(15);
 
   private final LocalCluster cluster;
   private final Random random;
@@ -100,6 +108,7 @@ final class LocalFaults {
       }
       case OLD_DISK -> revertDisk(target, durationMs);
       case DAMAGED_DISK -> damageDisk(target);
+      case REBOOT_DURING_OUTAGE -> rebootDuringOutage(stoppedServers);
       case SPLIT -> splitShard(target);
     }
 
@@ -119,9 +128,44 @@ final class LocalFaults {
   private static boolean isStoppedBy(Fault fault, LocalServer target, LocalServer server) {
     return switch (fault) {
       case KILL, TERMINATE, EMPTY_DISK, OLD_DISK, DAMAGED_DISK -> server.id() == target.id();
-      case KILL_ZONE -> server.zone().equals(target.zone());
+      case KILL_ZONE, REBOOT_DURING_OUTAGE -> server.zone().equals(target.zone());
       default -> false;
     };
+  }
+
+  /**
+   * Leaves {@code absentServers} stopped, and reboots another server on its disk or an empty one.
+   */
+  private void rebootDuringOutage(List<LocalServer> absentServers)
+      throws IOException, InterruptedException {
+    cluster.waitUntilReady();
+    List<Integer> otherIds =
+        new ArrayList<>(cluster.getServers().stream().map(LocalServer::id).toList());
+    for (LocalServer server : absentServers) {
+      cluster.killServer(server.id());
+      otherIds.remove((Integer) server.id());
+    }
+    Thread.sleep(EXCLUSION_MS);
+    int id = otherIds.get(random.nextInt(otherIds.size()));
+    if (cluster.getServers().size() < MIN_WITNESSED_SERVER_COUNT || random.nextInt(4) == 0) {
+      cluster.stopServer(id);
+    }
+    boolean losesDisk = random.nextInt(3) == 0;
+    if (losesDisk) {
+      cluster.wipeServer(id);
+    } else {
+      cluster.killServer(id);
+    }
+    cluster.deleteSyncCounter(id);
+    cluster.startServer(id);
+    log.accept(
+        "server "
+            + id
+            + " has rebooted on "
+            + (losesDisk ? "an empty disk" : "its disk")
+            + (cluster.tryWaitUntilReady(id, RESUMPTION_TIMEOUT)
+                ? ", and is ready"
+                : ", and waits"));
   }
 
   private void blockOneDirection(int id) throws IOException {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -166,6 +167,17 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Returns whether the server's replicas have recovered and know their leaders in time. */
+  public boolean tryWaitUntilReady(int serverId, Duration timeout) throws IOException {
+    return ServerWaits.tryWaitForEndpoint(getServer(serverId), "/ready", timeout);
+  }
+
+  /** Makes the next start of a stopped server one after a reboot. */
+  public void deleteSyncCounter(int serverId) throws IOException {
+    Files.deleteIfExists(
+        StorageSettings.resolveSyncCounterFile(new ServerIdentity(clusterId, serverId)));
+  }
+
   /** Sends SIGTERM and waits for the exit. */
   public void stopServer(int serverId) throws IOException {
     endProcesses(ProcessHandle::destroy, serverId);
@@ -238,8 +250,7 @@ public final class LocalCluster implements AutoCloseable {
       if (lifetime == Lifetime.TEMPORARY) {
         FileTrees.deleteTree(directory);
         for (LocalServer server : servers) {
-          Files.deleteIfExists(
-              StorageSettings.resolveSyncCounterFile(new ServerIdentity(clusterId, server.id())));
+          deleteSyncCounter(server.id());
         }
       }
     } catch (IOException e) {

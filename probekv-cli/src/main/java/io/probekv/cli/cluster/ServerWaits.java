@@ -53,7 +53,8 @@ final class ServerWaits {
     }
   }
 
-  static void waitForEndpoint(LocalServer server, String path) throws IOException {
+  static boolean tryWaitForEndpoint(LocalServer server, String path, Duration timeout)
+      throws IOException {
     URI uri = URI.create("http://" + server.httpAddress() + path);
     Condition isServing =
         () -> {
@@ -62,9 +63,15 @@ final class ServerWaits {
           }
           return isOkOrRemoved(uri);
         };
-    if (!waitUntil(START_TIMEOUT, isServing)) {
+    return waitUntil(timeout, isServing);
+  }
+
+  static void waitForEndpoint(LocalServer server, String path) throws IOException {
+    if (!tryWaitForEndpoint(server, path, START_TIMEOUT)) {
       throw new IOException(
-          uri
+          "http://"
+              + server.httpAddress()
+              + path
               + " did not return 200 within "
               + START_TIMEOUT.toSeconds()
               + " s; see "

@@ -131,6 +131,14 @@ public record ShardHealth(
               + voters;
     }
     String repair = "start, reconnect or free disk space on servers " + failedIds;
+    List<Integer> boundIds =
+        statuses.stream()
+            .filter(ReplicaStatus::isWaitingForRevocation)
+            .map(ReplicaStatus::serverId)
+            .toList();
+    if (!boundIds.isEmpty()) {
+      return repair + "; if they will not return, run 'probekv trust-disk' for servers " + boundIds;
+    }
     return recoveringIds.isEmpty()
         ? repair + "; a server whose disk is lost starts on an empty directory"
         : repair

@@ -56,6 +56,7 @@ final class FaultSchedule {
     faults.addAll(machineFaults.listFaults());
     faults.forEach(fault -> faultsByName.put(fault.name(), fault));
     faultsByName.put(MachineFaults.COPY_DISK, machineFaults.createDiskCopyStep());
+    faultsByName.put(MachineFaults.REBOOT, machineFaults.createRebootStep());
     Collections.shuffle(faults, new Random(random.nextLong()));
     faults.subList(random.nextInt(2, 10), faults.size()).clear();
     for (Fault operation : operations.listFaults()) {
@@ -84,7 +85,8 @@ final class FaultSchedule {
         shardSequences.runSequence();
         continue;
       }
-      if (SeedRange.SHARD_SEQUENCES.containsSeed(simulator.getSeed())
+      if ((SeedRange.SHARD_SEQUENCES.containsSeed(simulator.getSeed())
+              || SeedRange.OUTAGES.containsSeed(simulator.getSeed()))
           && simulator.drawBoolean(0.6)) {
         sequences.runSequence();
         continue;

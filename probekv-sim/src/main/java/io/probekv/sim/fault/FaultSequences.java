@@ -2,6 +2,7 @@ package io.probekv.sim.fault;
 
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.sim.SeedRange;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.cluster.SimServer;
@@ -48,6 +49,10 @@ final class FaultSequences {
     List<SimServer> voters =
         new ArrayList<>(leader.membership().voters().stream().map(cluster::getServer).toList());
     Collections.shuffle(voters, new Random(random.nextLong()));
+    if (SeedRange.OUTAGES.containsSeed(simulator.getSeed())) {
+      rebootDuringOutage(voters.get(0), voters.get(1), voters.get(2));
+      return;
+    }
     switch (random.nextInt(16)) {
       case 0 -> leaveTransactionsInDoubt(leader.groupId());
       case 1, 2, 3 -> cutPowerDuringSlowSyncs(voters);
@@ -73,6 +78,32 @@ final class FaultSequences {
         damaged,
         random.nextLong(50));
     simulator.runForMs(3000);
+  }
+
+  /**
+   * Two voters exclude the third. Then one of them restarts without proof of its disk, in half of
+   * the runs after it has committed with the third alone.
+   */
+  private void rebootDuringOutage(SimServer absent, SimServer author, SimServer holder) {
+    long outageMs = random.nextLong(2000, 4000);
+    scheduler.startFault("isolate-server", absent, outageMs);
+    runLoad(outageMs - 100);
+    scheduler.startFault(MachineFaults.COPY_DISK, author, 0);
+    if (random.nextBoolean()) {
+      long swapMs = random.nextLong(500, 2000);
+      scheduler.startFault("isolate-server", holder, swapMs);
+      runLoad(swapMs);
+    }
+    scheduler.startFault("isolate-server", absent, 4000);
+    scheduler.startFault(
+        simulator.drawElement(
+            List.of("old-disk", "empty-disk", "power-loss", MachineFaults.REBOOT)),
+        author,
+        random.nextLong(50));
+    if (simulator.drawBoolean(0.2)) {
+      scheduler.startFault("power-loss", holder, random.nextLong(50));
+    }
+    runLoad(4000);
   }
 
   private void cutPowerDuringSlowSyncs(List<SimServer> voters) {

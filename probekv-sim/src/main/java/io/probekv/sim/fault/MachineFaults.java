@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Crashes, pauses, clock jumps and disk faults. */
 final class MachineFaults {
   static final String COPY_DISK = "copy-disk";
+  static final String REBOOT = "clean-reboot";
   private static final long HANDOVER_TIMEOUT_MS = 3000;
   private final SimCluster cluster;
   private final Simulator simulator;
@@ -45,7 +46,7 @@ final class MachineFaults {
                 crashServers(
                     server -> server.getZone().equals(target.getZone()), SimServer::cutPower)),
         new Fault("power-loss-all", target -> crashServers(server -> true, SimServer::cutPower)),
-        new Fault("terminate", this::terminateServer),
+        new Fault("terminate", target -> terminateServer(target, SimServer::kill)),
         new Fault("pause", MachineFaults::pauseServer),
         new Fault("clock-jump", this::shiftClock),
         new Fault("empty-disk", target -> damageDisk(target, target.getDisk()::wipe)),
@@ -64,6 +65,11 @@ final class MachineFaults {
           saveDiskImage(target);
           return Fault.NO_UNDO;
         });
+  }
+
+  /** Returns a clean stop after which the sync counter is missing, as in a new container. */
+  Fault createRebootStep() {
+    return new Fault(REBOOT, target -> terminateServer(target, SimServer::cutPower));
   }
 
   private Runnable crashServers(Predicate<SimServer> isAffected, Consumer<SimServer> crash) {
@@ -89,12 +95,12 @@ final class MachineFaults {
     server.start();
   }
 
-  private Runnable terminateServer(SimServer target) {
+  private Runnable terminateServer(SimServer target, Consumer<SimServer> stop) {
     SimProcess process = target.getProcess();
     Runnable exit =
         () -> {
           if (process.isRunning()) {
-            target.kill();
+            stop.accept(target);
             simulator.scheduleMs(simulator.getRandom().nextLong(1000), () -> restartServer(target));
           }
         };

@@ -196,6 +196,10 @@ final class RaftServer implements ClusterView, ReplicaListener {
     machines.clear();
   }
 
+  void startHandover() {
+    hosts.forEach(ReplicaHost::startHandover);
+  }
+
   void losePower() {
     killProcess();
     disk.crash(true);

@@ -67,6 +67,7 @@ final class RaftSimulation {
     }
     boolean losesAcknowledgements =
         SeedRange.RAFT_LOST_ACKNOWLEDGEMENTS.containsSeed(simulator.getSeed());
+    boolean hasOutages = SeedRange.OUTAGES.containsSeed(simulator.getSeed());
     List<Consumer<RaftServer>> faults = selectFaults();
     double faultProbability = 0.003 * (1 << random.nextInt(5));
     double changeProbability = 0.02 * random.nextInt(4);
@@ -95,6 +96,10 @@ final class RaftSimulation {
       }
       if (losesAcknowledgements && simulator.drawBoolean(0.02) && isFullyReplicated()) {
         lostDiskCount += new LostAcknowledgementFault(cluster, slot).tryInject() ? 1 : 0;
+      }
+      if (hasOutages && simulator.drawBoolean(0.01) && isFullyReplicated()) {
+        coverage.addCount("outages", 1);
+        new OutageFault(cluster, slot, coverage).inject();
       }
       if (losesQuorum && step > STEP_COUNT / 2) {
         loseQuorumOfDisks(slot);

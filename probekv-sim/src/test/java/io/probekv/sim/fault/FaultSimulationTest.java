@@ -55,6 +55,10 @@ final class FaultSimulationTest {
     return LongStream.range(firstSeed, firstSeed + 12);
   }
 
+  static LongStream listOutageSeeds() {
+    return LongStream.range(SeedRange.OUTAGES.getFirstSeed(), SeedRange.OUTAGES.getFirstSeed() + 6);
+  }
+
   static LongStream listRepeatSeeds() {
     return LongStream.range(SeedRange.REPEATS.getFirstSeed(), SeedRange.REPEATS.getFirstSeed() + 8);
   }
@@ -73,6 +77,7 @@ final class FaultSimulationTest {
     "listRepeatSeeds",
     "listForcedWaitSeeds",
     "listFalseSuspicionSeeds",
+    "listOutageSeeds",
     "listSlowCoordinatorSeeds"
   })
   @CsvFileSource(resources = "/failed-seeds.csv")

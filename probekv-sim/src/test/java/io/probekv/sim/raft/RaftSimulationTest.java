@@ -25,11 +25,13 @@ class RaftSimulationTest {
     long identitySeed = SeedRange.RAFT_IDENTITY_FAULTS.getFirstSeed();
     long acknowledgementSeed = SeedRange.RAFT_LOST_ACKNOWLEDGEMENTS.getFirstSeed();
     long quiescenceSeed = SeedRange.RAFT_QUIESCENCE.getFirstSeed();
+    long outageSeed = SeedRange.OUTAGES.getFirstSeed();
     return Stream.of(
             LongStream.range(0, 60),
             LongStream.range(powerLossSeed, powerLossSeed + 40),
             LongStream.range(identitySeed, identitySeed + 40),
             LongStream.range(quiescenceSeed, quiescenceSeed + 20),
+            LongStream.range(outageSeed, outageSeed + 8),
             LongStream.range(acknowledgementSeed, acknowledgementSeed + 40))
         .flatMapToLong(seeds -> seeds);
   }

@@ -233,6 +233,20 @@ public final class Placement implements ClusterView, ReplicaListener {
   }
 
   @Override
+  public String getZone(int serverId) {
+    ServerInfo info = router.getClusterMap().findServer(serverId);
+    return info == null ? "" : info.zone();
+  }
+
+  @Override
+  public List<Integer> listServersInZone(String zone) {
+    return router.getClusterMap().servers().stream()
+        .filter(info -> info.zone().equals(zone))
+        .map(ServerInfo::id)
+        .toList();
+  }
+
+  @Override
   public @Nullable EmptyGroup createEmptyGroup(int groupId) {
     return agent == null ? null : agent.createEmptyGroup(groupId);
   }

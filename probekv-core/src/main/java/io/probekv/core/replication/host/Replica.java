@@ -6,6 +6,8 @@ import io.probekv.core.replication.apply.AppliedState;
 import io.probekv.core.replication.apply.ApplyListener;
 import io.probekv.core.replication.apply.ReplicaHealth;
 import io.probekv.core.replication.context.HostContext;
+import io.probekv.core.replication.exclusion.ExclusionAuthor;
+import io.probekv.core.replication.exclusion.ExclusionHolder;
 import io.probekv.core.replication.format.HardState;
 import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.core.replication.raft.Elector;
@@ -42,6 +44,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * start, disk not proven current      -> RECOVERING ({@link Recovery})
  * start, disk proven current          -> FOLLOWER
+ * FOLLOWER, bound to a removed voter  -> RECOVERING
  * RECOVERING, caught up               -> FOLLOWER
  * FOLLOWER, timeout or transfer       -> CANDIDATE ({@link Elector})
  * CANDIDATE, quorum of votes          -> LEADER ({@link LeaderState})
@@ -71,6 +74,7 @@ final class Replica
   final StoredState storedState;
   final AppliedState appliedState;
   final ReplicaState state;
+  final ExclusionAuthor exclusionAuthor;
   private final RaftLog log;
   private final RecoveryStatus recoveryStatus;
   private final IncarnationFencing fencing;
@@ -82,6 +86,7 @@ final class Replica
   private final Elector elector;
   private final FollowerQuiescence quiescence;
   private final RecoveryResponder responder;
+  private final ExclusionHolder exclusionHolder;
   private final ForkStarter forkStarter;
   private @Nullable Recovery recovery;
   private @Nullable LeaderState leader;
@@ -114,6 +119,8 @@ final class Replica
     elector = new Elector(state, appliedState, health, this);
     quiescence = new FollowerQuiescence(state, appliedState, health, elector);
     responder = new RecoveryResponder(state, appliedState, this::commitIncarnation);
+    exclusionAuthor = new ExclusionAuthor(state);
+    exclusionHolder = new ExclusionHolder(state);
   }
 
   /** Starts from {@code storedLog}, which is null for a replica that is new to the log. */
@@ -236,14 +243,35 @@ final class Replica
       recoveryStatus.publishLostIndex();
       recovery.tick();
     }
+    if (context.isHeartbeatTick()) {
+      tickExclusions();
+    }
     catchUpStreams.tick();
     appliedState.tick();
+  }
+
+  private void tickExclusions() {
+    if (leader != null) {
+      exclusionAuthor.suspectVoter(leader.findSilentVoter());
+    }
+    if (context.isHandingOver()) {
+      exclusionAuthor.sendShutdownNotices();
+    }
+    exclusionAuthor.tick();
+    if (exclusionAuthor.needsRecovery()) {
+      becomeFollower();
+      exclusionAuthor.onRecoveryStarted();
+      recoveryStatus.markRecovering();
+      recovery = new Recovery(state, appliedState, this);
+      recovery.start();
+    }
   }
 
   /** Replaces {@link #tick} while the replica is quiescent, at longer intervals. */
   void tickWhileIdle() {
     log.tick();
     appliedState.tick();
+    tickExclusions();
     if (leader != null) {
       leader.tickWhileIdle();
     } else if (!quiescence.checkIdle()) {
@@ -251,7 +279,63 @@ final class Replica
     }
   }
 
+  /**
+   * Resolves what waits for an absent server, because an operator has declared the disk current.
+   * Returns false if the disk provably is not.
+   */
+  boolean tryTrustDisk() {
+    boolean isTrusted = recovery == null || recovery.tryTrustDisk();
+    if (isTrusted) {
+      state.exclusions().releaseOwnRecords();
+    }
+    return isTrusted;
+  }
+
+  boolean awaitsAbsentServer() {
+    return recovery != null || !exclusionAuthor.describeWait().isEmpty();
+  }
+
+  /** Returns whether {@code message} concerns exclusion records. Those wake no idle group. */
+  private boolean tryHandleExclusionMessage(int from, RaftMessage message) {
+    if (message instanceof RaftMessage.WitnessReply reply) {
+      if (recovery != null) {
+        recovery.handleWitnessReply(from, reply);
+      } else {
+        exclusionAuthor.handleWitnessReply(from, reply);
+      }
+      return true;
+    }
+    if (message instanceof RaftMessage.ShutdownNotice) {
+      exclusionAuthor.handleShutdownNotice(from);
+      return true;
+    }
+    exclusionAuthor.observeSender(from);
+    if (message instanceof RaftMessage.ExclusionUpdate update) {
+      if (admitMessage(update)) {
+        exclusionHolder.handleUpdate(from, update);
+        exclusionAuthor.observeUpdate(from, update);
+      }
+    } else if (message instanceof RaftMessage.ExclusionReply reply) {
+      if (admitMessage(reply)) {
+        exclusionAuthor.handleReply(from, reply);
+      }
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private boolean admitMessage(RaftMessage message) {
+    return (recovery == null || recovery.isClaimDurable())
+        && !(message instanceof RaftMessage.FromIncarnation stamped
+            && stamped.sender() != null
+            && !fencing.admitSender(stamped.sender()));
+  }
+
   void handleMessage(int from, RaftMessage message) {
+    if (tryHandleExclusionMessage(from, message)) {
+      return;
+    }
     if (leader != null) {
       leader.observeMessage(from, message);
     } else {
@@ -266,12 +350,7 @@ final class Replica
         recovery.addHint(from);
       }
     }
-    if (recovery != null && !recovery.isClaimDurable()) {
-      return;
-    }
-    if (message instanceof RaftMessage.FromIncarnation stamped
-        && stamped.sender() != null
-        && !fencing.admitSender(stamped.sender())) {
+    if (!admitMessage(message)) {
       return;
     }
     if (message instanceof RaftMessage.Fenced fenced) {
@@ -339,6 +418,9 @@ final class Replica
       }
       return;
     }
+    if (!state.mayFollow(from)) {
+      return;
+    }
     if (header.catchUpId() == 0) {
       leaderTracker.setLeaderId(from);
       if (request instanceof RaftMessage.Append append) {
@@ -380,6 +462,7 @@ final class Replica
   @Override
   public void onPeerReplaced(Incarnation successor) {
     discardResponses(successor.serverId(), successor.continuityId());
+    exclusionAuthor.onPeerReplaced(successor.serverId());
   }
 
   @Override
@@ -491,6 +574,7 @@ final class Replica
     context.metrics.recoveries.increment();
     recoveryStatus.markRecovered(log.getLastIndex());
     context.logStore.sync(receiver::scheduleAcknowledgement);
+    exclusionAuthor.tick();
   }
 
   /** The replica keeps its log and its vote, as it does during any snapshot. */
@@ -515,7 +599,14 @@ final class Replica
 
   ReplicaStatus getStatus() {
     return new StatusBuilder(
-            state, appliedState, elector, receiver, leader, recovery, isQuarantined)
+            state,
+            appliedState,
+            elector,
+            receiver,
+            exclusionAuthor,
+            leader,
+            recovery,
+            isQuarantined)
         .buildStatus();
   }
 }

@@ -102,6 +102,7 @@ public final class ReplicaHost {
     context.advanceTick();
     context.loop.schedule(Timeouts.TICK_MS, this::tick);
     context.peerLoops.tick();
+    context.witnesses.tick();
     for (int groupId : context.tickSchedule.listActiveIds()) {
       Replica replica = table.findReplica(groupId);
       if (replica != null) {
@@ -155,6 +156,8 @@ public final class ReplicaHost {
   public void handleMessage(int from, RaftMessage message) {
     if (message instanceof RaftMessage.LoopHeartbeat heartbeat) {
       context.peerLoops.recordHeartbeat(heartbeat.loopId());
+    } else if (message instanceof RaftMessage.WitnessReply reply && reply.exclusionId() == 0) {
+      context.witnesses.recordTicket(reply.ticket());
     } else {
       table.handleMessage(from, message);
     }
@@ -196,11 +199,23 @@ public final class ReplicaHost {
   /** From now on transfers every leadership away, and campaigns only if no other voter does. */
   public void startHandover() {
     context.startHandover();
+    for (Replica replica : table.getReplicas()) {
+      if (!replica.isQuarantined()) {
+        replica.exclusionAuthor.sendShutdownNotices();
+      }
+    }
+  }
+
+  /** Returns whether a replica is about to get a record that lets it recover after the shutdown. */
+  public boolean hasPendingExclusion() {
+    return table.getReplicas().stream()
+        .anyMatch(replica -> replica.exclusionAuthor.isRecordPending());
   }
 
   /**
    * Lets the server's recovering replicas rejoin without hearing from every member, except those
-   * whose disk is provably empty or old. They still catch up with the members that answer.
+   * whose disk is provably empty or old. They still catch up with the members that answer. It also
+   * releases the replicas that cannot revoke an exclusion record.
    */
   public void trustDisk(Consumer<? super ClusterReply.Resumed> onReply) {
     Set<Integer> resumedIds = new TreeSet<>();
@@ -209,8 +224,8 @@ public final class ReplicaHost {
         context.loop,
         host -> {
           for (Replica replica : host.table.getReplicas()) {
-            if (replica.getRecovery() != null) {
-              (replica.getRecovery().tryTrustDisk() ? resumedIds : refusedIds).add(replica.groupId);
+            if (replica.awaitsAbsentServer()) {
+              (replica.tryTrustDisk() ? resumedIds : refusedIds).add(replica.groupId);
             }
           }
         },

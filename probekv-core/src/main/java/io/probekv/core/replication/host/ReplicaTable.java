@@ -4,6 +4,8 @@ import io.probekv.core.replication.KeyRanges;
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.context.Timeouts;
+import io.probekv.core.replication.exclusion.ExclusionHolder;
+import io.probekv.core.replication.exclusion.Witness;
 import io.probekv.core.replication.format.HardState;
 import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.core.storage.KeyRange;
@@ -48,6 +50,7 @@ final class ReplicaTable {
    */
   private final IntOpenHashSet busyGroups = new IntOpenHashSet();
 
+  private @Nullable Witness witness;
   private boolean isStarted;
 
   ReplicaTable(HostContext context, Replica.ForkStarter forkStarter) {
@@ -66,6 +69,8 @@ final class ReplicaTable {
   void openStoredReplicas() {
     Map<Integer, LogStore.RecoveredLog> storedLogs =
         new TreeMap<>(context.logStore.takeRecoveredLogs());
+    LogStore.RecoveredLog witnessLog = storedLogs.remove(RaftMessage.WitnessRequest.GROUP_ID);
+    witness = new Witness(context, witnessLog == null ? null : witnessLog.hardState());
     List<ReplicaRecord> records = ReplicaRecord.readAll(context.store);
     storedLogs.forEach(
         (groupId, storedLog) -> {
@@ -419,6 +424,12 @@ final class ReplicaTable {
   }
 
   void handleMessage(int from, RaftMessage message) {
+    if (message instanceof RaftMessage.WitnessRequest request) {
+      if (witness != null) {
+        witness.handleRequest(from, request);
+      }
+      return;
+    }
     Replica replica = replicas.get(message.groupId());
     if (replica != null && replica.isQuarantined()) {
       return;
@@ -465,7 +476,10 @@ final class ReplicaTable {
                 removal.membership(),
                 removal.membership(),
                 false,
-                hardState.getHistory().learnerVoteTerm()));
+                hardState.getHistory().learnerVoteTerm(),
+                List.of()));
+      } else if (message instanceof RaftMessage.ExclusionUpdate update) {
+        ExclusionHolder.answerForTombstone(context, hardState, from, update);
       }
       if (!removal.membership().isMember(from)) {
         context.loop.send(from, removal.withoutConfirmation());

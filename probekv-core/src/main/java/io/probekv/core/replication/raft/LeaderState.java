@@ -99,6 +99,16 @@ public final class LeaderState implements Applier.Proposer {
         : "elected; waiting to commit and apply entry " + log.getLastIndex();
   }
 
+  /** Returns the one voter that does not answer, or 0 if there are none or several. */
+  public int findSilentVoter() {
+    List<LogSender> silentSenders =
+        replicator
+            .streamSenders()
+            .filter(sender -> sender.isUnresponsive() && log.getMembership().isVoter(sender.peerId))
+            .toList();
+    return silentSenders.size() == 1 ? silentSenders.get(0).peerId : 0;
+  }
+
   public boolean mustStepDown() {
     return replicator.getQuorumReplyAgeMs() > Timeouts.UNRESPONSIVE_MS
         || log.getUnsyncedBytes() > MAX_UNSYNCED_BYTES;

@@ -164,7 +164,7 @@ final class RecoveryPoll {
   }
 
   /** Returns the newest committed membership of the logs and the map. */
-  private Membership getNewestMembership() {
+  Membership getNewestMembership() {
     Membership mapMembership = findNewerMapMembership();
     return mapMembership.voters().isEmpty() ? getCommittedMembership() : mapMembership;
   }

@@ -7,8 +7,10 @@ import io.probekv.core.replication.state.IncarnationFencing;
 import io.probekv.core.replication.state.RaftLog;
 import io.probekv.core.replication.state.RecoveryStatus;
 import io.probekv.core.replication.state.ReplicaState;
+import io.probekv.protocol.peer.Exclusion;
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.RaftMessage;
+import java.util.List;
 
 /** Answers the requests of other members' {@link Recovery}. */
 public final class RecoveryResponder {
@@ -42,12 +44,17 @@ public final class RecoveryResponder {
   }
 
   public void handleRecoveryRequest(int from, RaftMessage.RecoveryRequest request) {
+    // A removal after this point may not be durable when the reply is sent.
+    List<Exclusion> records =
+        state.exclusions().getRecords().stream()
+            .filter(record -> record.authorId() == from || record.holderId() == from)
+            .toList();
     fencing.runWhenDurable(
         () -> {
-          sendReply(from, request, false);
+          sendReply(from, request, false, records);
           if (isLearner(from)) {
             committer.commitIncarnation(
-                request.sender(), () -> sendReply(from, request, isLearner(from)));
+                request.sender(), () -> sendReply(from, request, isLearner(from), records));
           }
         });
   }
@@ -58,7 +65,10 @@ public final class RecoveryResponder {
   }
 
   private void sendReply(
-      int serverId, RaftMessage.RecoveryRequest request, boolean isConfirmedLearner) {
+      int serverId,
+      RaftMessage.RecoveryRequest request,
+      boolean isConfirmedLearner,
+      List<Exclusion> records) {
     context.loop.send(
         serverId,
         new RaftMessage.RecoveryReply(
@@ -74,6 +84,7 @@ public final class RecoveryResponder {
             state.getNewestCommittedMembership(),
             log.getMembership(),
             isConfirmedLearner,
-            hardStateStore.getHardState().getHistory().learnerVoteTerm()));
+            hardStateStore.getHardState().getHistory().learnerVoteTerm(),
+            records));
   }
 }

@@ -18,6 +18,7 @@ public record ReplicaState(
     StoredState storedState,
     RecoveryStatus recoveryStatus,
     IncarnationFencing fencing,
+    Exclusions exclusions,
     LeaderTracker leaderTracker) {
 
   public static ReplicaState create(
@@ -32,6 +33,8 @@ public record ReplicaState(
             context.logStore, groupId, hardState.withIncarnations(record.inheritedIncarnations()));
     StoredState storedState = new StoredState(context, record);
     RecoveryStatus recoveryStatus = new RecoveryStatus(context, hardStateStore, storedState);
+    IncarnationFencing fencing =
+        new IncarnationFencing(context, groupId, hardStateStore, recoveryStatus, fencingListener);
     return new ReplicaState(
         context,
         groupId,
@@ -39,13 +42,19 @@ public record ReplicaState(
         hardStateStore,
         storedState,
         recoveryStatus,
-        new IncarnationFencing(context, groupId, hardStateStore, recoveryStatus, fencingListener),
+        fencing,
+        new Exclusions(context.serverId, hardStateStore, fencing),
         new LeaderTracker(context, groupId, hardStateStore));
   }
 
   /** Returns the log's committed membership, or that of the replaced tombstone if it is newer. */
   public Membership getNewestCommittedMembership() {
     return createRemoval().membership();
+  }
+
+  /** Returns whether this replica may take and acknowledge the entries of {@code senderId}. */
+  public boolean mayFollow(int senderId) {
+    return exclusions.maySupport(senderId) || recoveryStatus.isRecovering();
   }
 
   /** Tells {@code serverId} if a committed membership has removed it. */

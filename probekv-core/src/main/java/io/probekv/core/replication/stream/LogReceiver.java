@@ -180,7 +180,9 @@ public final class LogReceiver {
   private void sendAcknowledgement() {
     isAcknowledgementScheduled = false;
     isRefusingEntries = isRefusingEntries && !hasRoomAfter(verifiedIndex);
-    if (acceptedHeader.sequence() != 0 && isCurrentStream.test(acceptedHeader)) {
+    if (acceptedHeader.sequence() != 0
+        && isCurrentStream.test(acceptedHeader)
+        && state.mayFollow(senderId)) {
       loop.send(
           senderId,
           new RaftMessage.AppendAccepted(
@@ -189,7 +191,8 @@ public final class LogReceiver {
               acceptedHeader,
               Math.min(verifiedIndex, log.getDurableIndex()),
               health.getCondition(),
-              isRefusingEntries));
+              isRefusingEntries,
+              state.exclusions().isBound()));
     }
   }
 

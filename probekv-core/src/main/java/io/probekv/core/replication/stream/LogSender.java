@@ -57,6 +57,9 @@ public final class LogSender {
   private long nextIndex;
   private long matchIndex;
 
+  /** The highest match index from a voter that no exclusion record bound. */
+  private long unboundMatchIndex;
+
   /** Replies to earlier requests may come from a disk that the peer has since lost. */
   private long firstValidSequence;
 
@@ -115,6 +118,11 @@ public final class LogSender {
 
   public long getMatchIndex() {
     return matchIndex;
+  }
+
+  /** Returns the index up to which the peer counts toward a commit. */
+  public long getCountedIndex() {
+    return Math.min(matchIndex, Math.max(unboundMatchIndex, log.getDurableIndex()));
   }
 
   public long getAcknowledgedSequence() {
@@ -378,6 +386,10 @@ public final class LogSender {
         // Heartbeats continue as probes until the peer has room.
         rewindTo(accepted.matchIndex() + 1);
       }
+      // A recovering peer may adopt a record before it counts.
+      if (!accepted.requiresLeaderSync() && accepted.condition() != Condition.RECOVERING) {
+        unboundMatchIndex = Math.max(unboundMatchIndex, accepted.matchIndex());
+      }
       handleAcceptance(sequence, accepted.matchIndex());
     } else if (reply instanceof RaftMessage.AppendRejected rejected) {
       recordContact(sequence, rejected.condition());
@@ -431,6 +443,7 @@ public final class LogSender {
 
   private void handleRejection(LogPosition hint) {
     matchIndex = Math.min(matchIndex, hint.index());
+    unboundMatchIndex = Math.min(unboundMatchIndex, matchIndex);
     LogPosition candidate = log.findLastPossibleMatch(hint);
     if (candidate.equals(LogPosition.EMPTY)) {
       startSnapshot();
@@ -454,6 +467,7 @@ public final class LogSender {
     recoveryNonce = nonce;
     firstValidSequence = source.allocateSequence();
     matchIndex = 0;
+    unboundMatchIndex = 0;
     acknowledgedSequence = 0;
     condition = Condition.RECOVERING;
     closeSnapshot();
