@@ -1,5 +1,6 @@
 package io.probekv.cli;
 
+import io.probekv.core.auth.Grant;
 import io.probekv.core.auth.KeyPatterns;
 import io.probekv.core.auth.Role;
 import io.probekv.server.security.CredentialDirectory;
@@ -63,11 +64,22 @@ final class CertificatesCommand {
               paramLabel = "PATTERN,...",
               description =
                   "Limit the user to the keys that match a glob pattern, such as '{*}:refund:*'.")
-          @Nullable List<String> patterns)
+          @Nullable List<String> patterns,
+      @Option(
+              names = "--priority",
+              paramLabel = "normal|batch",
+              defaultValue = "normal",
+              description = "With batch, the user's work yields to that of other users.")
+          String priority)
       throws IOException {
     KeyPatterns keys =
         patterns == null ? KeyPatterns.ALL : KeyPatterns.parseList(String.join(",", patterns));
-    issueUser(CredentialDirectory.open(directory), name, Role.parseUserRole(role), keys, false);
+    issueUser(
+        CredentialDirectory.open(directory),
+        name,
+        Role.parseUserRole(role),
+        keys,
+        Grant.isBatchPriority(priority));
   }
 
   @Command(

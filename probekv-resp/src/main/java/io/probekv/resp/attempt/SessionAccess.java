@@ -68,7 +68,10 @@ public final class SessionAccess implements CoordinatorAccess {
             ? null
             : coordinator.openSession(
                 this::handleReply,
-                new ClientOrigin(client.guard().getGrant().user(), client.address()));
+                new ClientOrigin(
+                    client.guard().getGrant().user(),
+                    client.address(),
+                    client.guard().getGrant().isBatch()));
     if (session != null) {
       session.setQuota(client.quota());
     }

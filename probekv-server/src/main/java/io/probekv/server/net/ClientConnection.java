@@ -405,7 +405,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         : member
             .coordinator()
             .openSession(
-                this::sendReply, new ClientOrigin(guard.getGrant().user(), guard.getAddress()));
+                this::sendReply,
+                new ClientOrigin(
+                    guard.getGrant().user(), guard.getAddress(), guard.getGrant().isBatch()));
   }
 
   private void refuseInput(MalformedMessageException error) {

@@ -115,6 +115,11 @@ public final class BulkQueue {
             Math.max(pausesEndMs, nowMs) + PAUSE_MS_PER_SMALL_TRANSACTION, nowMs + MAX_PAUSE_MS);
   }
 
+  /** Returns whether about 50 or more small transactions a second have ended recently. */
+  public boolean hasSmallTraffic() {
+    return pausesEndMs > loop.getMonotonicMs();
+  }
+
   public void tick() {
     if (runsByTask.isEmpty() && queue.isEmpty()) {
       return;

@@ -1,6 +1,11 @@
 package io.probekv.core.txn.lifecycle;
 
-/** Who opened a session, for operators. {@code user} is empty without authentication. */
-public record ClientOrigin(String user, String address) {
-  public static final ClientOrigin SERVER = new ClientOrigin("", "");
+/**
+ * Who opened a session.
+ *
+ * @param user empty for the server itself
+ * @param isBatch whether its transactions yield to those of other users
+ */
+public record ClientOrigin(String user, String address, boolean isBatch) {
+  public static final ClientOrigin SERVER = new ClientOrigin("", "", false);
 }

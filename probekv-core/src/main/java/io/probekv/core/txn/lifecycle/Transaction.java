@@ -328,6 +328,22 @@ public final class Transaction extends TrackedTransaction {
   }
 
   private void runRequest(PendingRequest request) {
+    if (isBatch()) {
+      table.getBatchQueue().submitRequest(this, request);
+    } else {
+      startRequest(request);
+    }
+  }
+
+  boolean isBatch() {
+    return session.getOrigin().isBatch();
+  }
+
+  boolean hasScans() {
+    return pinCount > 0;
+  }
+
+  void startRequest(PendingRequest request) {
     if (request.isBulk()) {
       isBulk = true;
       context.bulkQueue().submitTask(request, !locks.getTokens().isEmpty());
@@ -337,9 +353,12 @@ public final class Transaction extends TrackedTransaction {
   }
 
   private void removeFromBulkQueue(PendingRequest request) {
+    if (isBatch()) {
+      table.getBatchQueue().removeRequest(request);
+    }
     if (request.isBulk()) {
       context.bulkQueue().removeTask(request);
-    } else if (ended && !isBulk) {
+    } else if (ended && !isBulk && !isBatch()) {
       // The small steps of a bulk transaction are no reason to slow it down.
       context.bulkQueue().recordSmallTransaction();
     }
@@ -350,7 +369,11 @@ public final class Transaction extends TrackedTransaction {
   }
 
   long getElapsedMs() {
-    return (context.loop().getMonotonicMicros() - startMicros) / 1000;
+    return getElapsedMicros() / 1000;
+  }
+
+  long getElapsedMicros() {
+    return context.loop().getMonotonicMicros() - startMicros;
   }
 
   /** Returns the live list of its unanswered calls. */
@@ -439,6 +462,7 @@ public final class Transaction extends TrackedTransaction {
   public void end(Reply reply) {
     if (!ended) {
       session.getQuota().recordEnd(pinCount);
+      table.recordEnd(this, reply);
     }
     ended = true;
     while (hasQueuedRequests()) {

@@ -3,6 +3,7 @@ package io.probekv.core.txn.lifecycle;
 import io.probekv.core.deadlock.WaitList;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.txn.context.CoordinatorContext;
+import io.probekv.core.txn.context.UserMetrics;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.SequenceMap;
@@ -23,6 +24,8 @@ public final class TransactionTable {
 
   private final CoordinatorContext context;
   private final StartQueue startQueue;
+  private final BatchQueue batchQueue;
+  private final UserMetrics userMetrics;
   private final SequenceMap<Transaction> admittedBySequence = new SequenceMap<>();
   private final long incarnation;
   private long nextSequence = 1;
@@ -30,6 +33,8 @@ public final class TransactionTable {
   public TransactionTable(CoordinatorContext context) {
     this.context = context;
     startQueue = new StartQueue(context, this::admitTransaction);
+    batchQueue = new BatchQueue(context, this::admitTransaction);
+    userMetrics = new UserMetrics(context.loop().getMeters());
     incarnation = context.loop().getRandom().nextLong();
   }
 
@@ -38,7 +43,24 @@ public final class TransactionTable {
   }
 
   public int getOpenCount() {
-    return admittedBySequence.size() + startQueue.getQueueLength();
+    return admittedBySequence.size()
+        + startQueue.getQueueLength()
+        + batchQueue.getQueuedStartCount();
+  }
+
+  BatchQueue getBatchQueue() {
+    return batchQueue;
+  }
+
+  /** Counts {@code transaction}, which ends with {@code reply}. */
+  void recordEnd(Transaction transaction, Reply reply) {
+    if (!transaction.getSession().isInternal()) {
+      userMetrics.recordAttempt(
+          transaction.getSession().getOrigin().user(),
+          transaction.getLabel(),
+          reply,
+          transaction.getElapsedMicros());
+    }
   }
 
   int getAdmittedCount() {
@@ -100,7 +122,11 @@ public final class TransactionTable {
 
   /** Admits {@code transaction} now or later, or aborts it. */
   void enqueueTransaction(Transaction transaction) {
-    startQueue.submitTransaction(transaction);
+    if (transaction.isBatch()) {
+      batchQueue.submitTransaction(transaction);
+    } else {
+      startQueue.submitTransaction(transaction);
+    }
   }
 
   void admitTransaction(Transaction transaction) {
