@@ -21,6 +21,7 @@ import io.probekv.cli.locks.ContentionCommand;
 import io.probekv.cli.locks.DeadlocksCommand;
 import io.probekv.cli.locks.KillCommand;
 import io.probekv.cli.locks.LocksCommand;
+import io.probekv.cli.locks.SlowLogCommand;
 import io.probekv.cli.locks.TransactionsCommand;
 import io.probekv.cli.status.StatusCommand;
 import io.probekv.server.command.RootCommand;
@@ -50,6 +51,7 @@ public final class Main {
             StatusCommand.class,
             LocksCommand.class,
             ContentionCommand.class,
+            SlowLogCommand.class,
             TransactionsCommand.class,
             KillCommand.class,
             DeadlocksCommand.class,

@@ -11,7 +11,10 @@ import io.probekv.protocol.DeadlockReport;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.LockReport;
+import io.probekv.protocol.LockWaitReport;
+import io.probekv.protocol.SlowAttempt;
 import io.probekv.protocol.TransactionReport;
+import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
@@ -32,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -39,6 +43,9 @@ import java.util.stream.Stream;
 /** Collects reports from all loops of a running server. Thread-safe. */
 final class Inspector {
   private static final int MAX_DEADLOCK_COUNT = 256;
+  private static final int MAX_LOCK_WAIT_COUNT = 10_000;
+  private static final Codec<SlowAttempt> SLOW_ATTEMPT_CODEC = Codec.of(SlowAttempt.class);
+  private static final Codec<LockWaitReport> LOCK_WAIT_CODEC = Codec.of(LockWaitReport.class);
   private static final Codec<LockReport> LOCK_CODEC = Codec.of(LockReport.class);
   private static final Codec<ContentionReport> CONTENTION_CODEC = Codec.of(ContentionReport.class);
   private static final Codec<DeadlockReport> DEADLOCK_CODEC = Codec.of(DeadlockReport.class);
@@ -72,6 +79,12 @@ final class Inspector {
     }
     if (request instanceof InspectRequest.GetContention getContention) {
       return collectContention(getContention.limit());
+    }
+    if (request instanceof InspectRequest.GetSlowAttempts getAttempts) {
+      return collectSlowAttempts(getAttempts);
+    }
+    if (request instanceof InspectRequest.GetLockWaits getWaits) {
+      return collectLockWaits(getWaits.txnIds());
     }
     if (request instanceof InspectRequest.GetTransactions) {
       return collectTransactions();
@@ -208,6 +221,49 @@ final class Inspector {
                         Comparator.comparingLong(ContentionReport::waitMs),
                         limit,
                         CONTENTION_CODEC)));
+  }
+
+  private CompletableFuture<Reply> collectSlowAttempts(InspectRequest.GetSlowAttempts request) {
+    String error =
+        Limits.checkRange("limit", request.limit(), 1, InspectRequest.GetSlowAttempts.MAX_LIMIT);
+    if (error != null) {
+      return CompletableFuture.completedFuture(Reply.Failure.of(ErrorCode.ERR, error));
+    }
+    return queryLoops((loop, member) -> member.coordinator().listSlowAttempts())
+        .thenApplyAsync(
+            attempts ->
+                new InspectReply.SlowAttempts(
+                    selectLargest(
+                        attempts.stream()
+                            .filter(
+                                next ->
+                                    request.traceId().isEmpty()
+                                        || next.traceId().equals(request.traceId()))
+                            .toList(),
+                        Comparator.comparingLong(SlowAttempt::endMs),
+                        request.limit(),
+                        SLOW_ATTEMPT_CODEC)));
+  }
+
+  private CompletableFuture<Reply> collectLockWaits(List<TxnId> txnIds) {
+    String error =
+        Limits.checkRange(
+            "txnIds count", txnIds.size(), 0, InspectRequest.GetSlowAttempts.MAX_LIMIT);
+    if (error != null) {
+      return CompletableFuture.completedFuture(Reply.Failure.of(ErrorCode.ERR, error));
+    }
+    Set<TxnId> waiterIds = Set.copyOf(txnIds);
+    return queryLoops(
+            (loop, member) ->
+                nodes.get(loop.getLoopIndex()).getShardHost().listLockWaits(waiterIds))
+        .thenApplyAsync(
+            waits ->
+                new InspectReply.LockWaits(
+                    selectLargest(
+                        waits,
+                        Comparator.comparingLong(LockWaitReport::waitMs),
+                        MAX_LOCK_WAIT_COUNT,
+                        LOCK_WAIT_CODEC)));
   }
 
   private CompletableFuture<Reply> collectTransactions() {

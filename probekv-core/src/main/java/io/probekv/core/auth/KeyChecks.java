@@ -77,6 +77,8 @@ final class KeyChecks {
         || request instanceof InspectRequest.GetLocks
         || request instanceof InspectRequest.GetContention
         || request instanceof InspectRequest.GetDeadlocks
+        || request instanceof InspectRequest.GetSlowAttempts
+        || request instanceof InspectRequest.GetLockWaits
         || request instanceof InspectRequest.GetTransactions;
   }
 

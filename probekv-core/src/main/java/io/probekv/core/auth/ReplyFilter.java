@@ -6,6 +6,7 @@ import io.probekv.protocol.DeadlockReport;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockReport;
+import io.probekv.protocol.LockWaitReport;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.Reply;
@@ -120,6 +121,13 @@ public final class ReplyFilter {
     }
     if (report instanceof InspectReply.Contention contention) {
       return new InspectReply.Contention(selectAllowed(contention.keys(), ContentionReport::key));
+    }
+    if (report instanceof InspectReply.SlowAttempts slow) {
+      return new InspectReply.SlowAttempts(
+          slow.attempts().stream().filter(next -> next.user().equals(user)).toList());
+    }
+    if (report instanceof InspectReply.LockWaits waits) {
+      return new InspectReply.LockWaits(selectAllowed(waits.waits(), LockWaitReport::key));
     }
     if (report instanceof InspectReply.Deadlocks deadlocks) {
       return new InspectReply.Deadlocks(

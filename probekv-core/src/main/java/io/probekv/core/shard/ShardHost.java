@@ -21,6 +21,7 @@ import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.stripe.StripeSettings;
 import io.probekv.protocol.ContentionReport;
+import io.probekv.protocol.LockWaitReport;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.Reply;
@@ -38,6 +39,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -139,6 +141,10 @@ public final class ShardHost {
   /** Returns the last hour's lock waiting on this loop, with several reports for a key. */
   public List<ContentionReport> listContention() {
     return contention.listReports();
+  }
+
+  public List<LockWaitReport> listLockWaits(Set<TxnId> txnIds) {
+    return contention.listLockWaits(txnIds);
   }
 
   public long getCacheBytes() {

@@ -18,6 +18,7 @@ import io.probekv.protocol.DeadlockCycle;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.OperationDigest;
+import io.probekv.protocol.SlowAttempt;
 import io.probekv.protocol.TransactionReport;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.InspectReply;
@@ -96,6 +97,10 @@ public final class Coordinator {
 
   public List<TransactionReport> listOldestTransactions(int limit) {
     return table.listOldestTransactions(limit);
+  }
+
+  public List<SlowAttempt> listSlowAttempts() {
+    return table.listSlowAttempts();
   }
 
   public InspectReply.Killed.Result killTransaction(TxnId txnId) {

@@ -8,7 +8,9 @@ import io.probekv.protocol.DeadlockReport;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.LockReport;
+import io.probekv.protocol.LockWaitReport;
 import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.SlowAttempt;
 import io.probekv.protocol.TransactionReport;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.AttemptIdentity;
@@ -23,6 +25,7 @@ import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.feed.FeedRequest;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AccessGuardTest {
@@ -101,6 +104,29 @@ class AccessGuardTest {
                             key ->
                                 new TransactionReport(
                                     TXN_ID, 1, "", "", "", false, 1, List.of(key)))
+                        .toList()),
+                new InspectReply.LockWaits(
+                    keys.stream()
+                        .map(key -> new LockWaitReport(TXN_ID, 1, false, key, 1, 1, null, ""))
+                        .toList()),
+                new InspectReply.SlowAttempts(
+                    Stream.of("refunds", "cards")
+                        .map(
+                            user ->
+                                new SlowAttempt(
+                                    TXN_ID,
+                                    1,
+                                    user,
+                                    "",
+                                    "",
+                                    user.equals("cards") ? "secret" : "own",
+                                    null,
+                                    0,
+                                    0,
+                                    0,
+                                    0,
+                                    0,
+                                    0))
                         .toList()),
                 new InspectReply.Deadlocks(List.of(new DeadlockReport(1, 1, cycle)))))
         .allSatisfy(

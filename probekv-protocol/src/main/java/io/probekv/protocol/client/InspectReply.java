@@ -3,6 +3,8 @@ package io.probekv.protocol.client;
 import io.probekv.protocol.ContentionReport;
 import io.probekv.protocol.DeadlockReport;
 import io.probekv.protocol.LockReport;
+import io.probekv.protocol.LockWaitReport;
+import io.probekv.protocol.SlowAttempt;
 import io.probekv.protocol.TransactionReport;
 import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.ReplicaStatus;
@@ -75,6 +77,16 @@ public sealed interface InspectReply extends Reply {
   /** The last hour's lock waiting on the shards that the server led, most waiting first. */
   @Tag(69)
   record Contention(List<ContentionReport> keys) implements InspectReply {}
+
+  /** Slow attempts that the server coordinated, newest first. */
+  @Tag(90)
+  @Since(ClusterVersions.THIRD)
+  record SlowAttempts(List<SlowAttempt> attempts) implements InspectReply {}
+
+  /** Waits on the shards that the server led, longest first. */
+  @Tag(91)
+  @Since(ClusterVersions.THIRD)
+  record LockWaits(List<LockWaitReport> waits) implements InspectReply {}
 
   /**
    * Messages sent to other servers. The family is raft, shard, coordinator, detector or placement.

@@ -1,7 +1,10 @@
 package io.probekv.protocol.client;
 
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
+import java.util.List;
 
 /** A request for a report on one server, or about one of its transactions. Tags 64 to 95. */
 public sealed interface InspectRequest extends Request {
@@ -46,4 +49,21 @@ public sealed interface InspectRequest extends Request {
   record GetContention(int limit) implements InspectRequest {
     public static final int MAX_LIMIT = 1000;
   }
+
+  /**
+   * Asks for the latest {@code limit} slow attempts, only those with {@code traceId} unless that is
+   * empty. The reply is {@link InspectReply.SlowAttempts}.
+   */
+  @Tag(90)
+  @Since(ClusterVersions.THIRD)
+  record GetSlowAttempts(int limit, String traceId) implements InspectRequest {
+    public static final int MAX_LIMIT = 1000;
+  }
+
+  /**
+   * Asks for the recent lock waits of {@code txnIds}. The reply is {@link InspectReply.LockWaits}.
+   */
+  @Tag(91)
+  @Since(ClusterVersions.THIRD)
+  record GetLockWaits(List<TxnId> txnIds) implements InspectRequest {}
 }

@@ -158,6 +158,12 @@ public final class ServerCommand implements Callable<Integer> {
   int maxDurationMs = TxnSettings.DEFAULT.maxDurationMs();
 
   @Option(
+      names = "--slow-threshold-ms",
+      paramLabel = "MS",
+      description = "Duration from which 'probekv slow-log' shows a transaction.")
+  int slowThresholdMs = TxnSettings.DEFAULT.slowThresholdMs();
+
+  @Option(
       names = "--max-open-transactions",
       paramLabel = "N",
       description = "Open transactions per loop; more get OVERLOADED.")
@@ -291,6 +297,7 @@ public final class ServerCommand implements Callable<Integer> {
     requireRange("--lock-timeout-ms", lockTimeoutMs, 1, MAX_TIMEOUT_MS);
     requireRange("--idle-timeout-ms", idleTimeoutMs, 1, MAX_TIMEOUT_MS);
     requireRange("--max-transaction-ms", maxDurationMs, 1, MAX_TIMEOUT_MS);
+    requireRange("--slow-threshold-ms", slowThresholdMs, 0, MAX_TIMEOUT_MS);
     requireRange("--max-open-transactions", maxOpenTransactions, 1, 65_536);
     requireRange("--rebuild-delay-ms", rebuildDelayMs, 1000, MAX_TIMEOUT_MS);
     PlacementSettings placement = PlacementSettings.DEFAULT;
@@ -304,7 +311,8 @@ public final class ServerCommand implements Callable<Integer> {
                 maxDurationMs,
                 TxnSettings.DEFAULT.commitTimeoutMs(),
                 maxOpenTransactions,
-                TxnSettings.DEFAULT.addWaitMs()))
+                TxnSettings.DEFAULT.addWaitMs(),
+                slowThresholdMs))
         .withPlacement(
             new PlacementSettings(
                 rebuildDelayMs,

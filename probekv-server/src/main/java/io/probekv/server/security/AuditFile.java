@@ -20,6 +20,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -166,7 +167,7 @@ public final class AuditFile implements AuditLog {
   }
 
   void endSecond() {
-    for (Event source : countsBySource.keySet()) {
+    for (Event source : List.copyOf(countsBySource.keySet())) {
       int excessCount =
           Objects.requireNonNull(countsBySource.remove(source)) - MAX_EVENTS_PER_SECOND;
       if (excessCount > 0) {

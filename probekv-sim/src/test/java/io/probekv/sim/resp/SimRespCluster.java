@@ -1,5 +1,6 @@
 package io.probekv.sim.resp;
 
+import io.probekv.cli.locks.SlowTransaction;
 import io.probekv.core.auth.Grant;
 import io.probekv.core.auth.PasswordVerifier;
 import io.probekv.core.auth.Role;
@@ -31,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A simulated cluster of three servers with two loops each, which serve RESP without sockets. */
 final class SimRespCluster {
@@ -97,6 +99,27 @@ final class SimRespCluster {
   String formatExpiry(long delayMs) {
     long nowMs = cluster.getServer(1).getProcess().getLoop(0).getWallClockMicros() / 1000;
     return "PXAT " + (nowMs + delayMs);
+  }
+
+  /** Returns what {@code probekv slow-log} shows for {@code traceId}. */
+  List<SlowTransaction> listSlowTransactions(String traceId) {
+    List<Node> nodes =
+        cluster.getServers().stream()
+            .flatMap(server -> IntStream.range(0, LOOP_COUNT).mapToObj(server::getNode))
+            .toList();
+    return nodes.stream()
+        .flatMap(node -> node.getCoordinator().listSlowAttempts().stream())
+        .filter(attempt -> attempt.traceId().equals(traceId))
+        .map(
+            attempt ->
+                SlowTransaction.of(
+                    attempt,
+                    nodes.stream()
+                        .flatMap(
+                            node ->
+                                node.getShardHost().listLockWaits(Set.of(attempt.txnId())).stream())
+                        .toList()))
+        .toList();
   }
 
   int getOpenTokenCount() {

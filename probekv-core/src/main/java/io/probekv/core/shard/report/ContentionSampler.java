@@ -8,6 +8,7 @@ import io.probekv.core.shard.locking.LockService;
 import io.probekv.core.shard.locking.ShardTransaction;
 import io.probekv.protocol.ContentionReport;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.LockWaitReport;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.cluster.ShardStats;
 import java.util.ArrayList;
@@ -40,14 +41,20 @@ public final class ContentionSampler {
 
   private final Loop loop;
   private final ContentionHistory history = new ContentionHistory();
+  private final LockWaitHistory waits;
   private long lastSampleMs;
 
   public ContentionSampler(Loop loop) {
     this.loop = loop;
+    waits = new LockWaitHistory(loop);
   }
 
   public List<ContentionReport> listReports() {
     return history.listReports();
+  }
+
+  public List<LockWaitReport> listLockWaits(Set<TxnId> txnIds) {
+    return waits.listReports(txnIds);
   }
 
   public void sampleLocks(List<LockService> lockServices) {
@@ -60,6 +67,7 @@ public final class ContentionSampler {
     long intervalMs = Math.min(nowMs - lastSampleMs, minIntervalMs + MAX_INTERVAL_MS);
     lastSampleMs = nowMs;
     history.advanceTime(nowMs);
+    waits.sampleWaits(lockServices, intervalMs);
     for (LockService locks : lockServices) {
       for (Backlog backlog : listLongestBacklogs(locks)) {
         history.addSample(
@@ -176,7 +184,7 @@ public final class ContentionSampler {
   }
 
   /** Returns the earliest holder, other than one that heads the queue to upgrade its own hold. */
-  private static @Nullable ShardTransaction findBlocker(Lock lock) {
+  static @Nullable ShardTransaction findBlocker(Lock lock) {
     Waiter head = lock.getHead();
     for (Hold hold : lock.listHolds()) {
       if (head == null || hold.getOwner() != head.getOwner()) {

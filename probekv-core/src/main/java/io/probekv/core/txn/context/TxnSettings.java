@@ -13,6 +13,7 @@ import io.probekv.protocol.client.TxnOptions;
  * @param maxOpenTransactions per loop; a transaction beyond it is refused with {@code OVERLOADED}
  * @param addWaitMs how long an attempt to commit waits for a lock while it holds an add. With
  *     {@code Integer.MAX_VALUE} every attempt waits like the last one; see {@code CommitSequence}
+ * @param slowThresholdMs the duration of a call from which the slow log keeps its attempts
  */
 public record TxnSettings(
     int lockTimeoutMs,
@@ -20,9 +21,10 @@ public record TxnSettings(
     int maxDurationMs,
     int commitTimeoutMs,
     int maxOpenTransactions,
-    int addWaitMs) {
+    int addWaitMs,
+    int slowThresholdMs) {
   public static final TxnSettings DEFAULT =
-      new TxnSettings(TxnOptions.DEFAULT_LOCK_TIMEOUT_MS, 30_000, 300_000, 10_000, 32_768, 20);
+      new TxnSettings(TxnOptions.DEFAULT_LOCK_TIMEOUT_MS, 30_000, 300_000, 10_000, 32_768, 20, 100);
 
   public TxnSettings {
     requirePositive("lockTimeoutMs", lockTimeoutMs);
@@ -40,7 +42,8 @@ public record TxnSettings(
         maxDurationMs,
         commitTimeoutMs,
         maxOpenTransactions,
-        newAddWaitMs);
+        newAddWaitMs,
+        slowThresholdMs);
   }
 
   private static void requirePositive(String name, int value) {

@@ -167,6 +167,9 @@ final class BatchQueue {
         startTransaction(transaction);
         continue;
       }
+      if (transaction.getCalls().isEmpty()) {
+        transaction.queueMs += (int) (loop.getMonotonicMs() - entry.queuedMs());
+      }
       if (lane.equals(scans)) {
         runningPage = request;
         pageStartMicros = loop.getMonotonicMicros();

@@ -242,6 +242,10 @@ public abstract class Session implements ReplySink {
       return Limits.describeExcess(
           "label length", options.label().length(), Limits.MAX_LABEL_LENGTH);
     }
+    if (options.traceId().length() > Limits.MAX_LABEL_LENGTH) {
+      return Limits.describeExcess(
+          "traceId length", options.traceId().length(), Limits.MAX_LABEL_LENGTH);
+    }
     if (options.timeoutMs() < 0) {
       return "timeoutMs " + options.timeoutMs() + " is negative";
     }

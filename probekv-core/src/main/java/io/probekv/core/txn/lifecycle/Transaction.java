@@ -42,6 +42,13 @@ public final class Transaction extends TrackedTransaction {
   /** Whether its label's limit has counted it as slow. */
   boolean hasWaitedLong;
 
+  // Its phases for the slow log: two times since its start, and two sums.
+  int admittedMs;
+  int commitStartMs;
+  int queueMs;
+  int clientMs;
+  int firstCommitWaitId;
+
   private final CoordinatorContext context;
   private final TransactionTable table;
   private final Session session;
@@ -168,6 +175,8 @@ public final class Transaction extends TrackedTransaction {
 
   public void markCommitting() {
     committing = true;
+    commitStartMs = (int) getElapsedMs();
+    firstCommitWaitId = nextWaitId;
   }
 
   /** From now on only the participants' votes can end the transaction. */
@@ -251,6 +260,7 @@ public final class Transaction extends TrackedTransaction {
 
   /** Adds {@code request}, and returns false if it must wait for the end of an earlier one. */
   boolean addRequest(PendingRequest request) {
+    clientMs += (int) getClientWaitMs();
     if (requests.size() < MAX_RUNNING_REQUESTS && !hasQueuedRequests()) {
       requests.addRequest(request);
       return true;
@@ -302,6 +312,8 @@ public final class Transaction extends TrackedTransaction {
 
   void onAdmitted() {
     admitted = true;
+    admittedMs = (int) getElapsedMs();
+    queueMs = admittedMs;
     if (requests.size() == 1) {
       runRequest(Objects.requireNonNull(requests.peekFirst()));
       return;
@@ -362,6 +374,15 @@ public final class Transaction extends TrackedTransaction {
       // The small steps of a bulk transaction are no reason to slow it down.
       context.bulkQueue().recordSmallTransaction();
     }
+  }
+
+  boolean isAdmitted() {
+    return admitted;
+  }
+
+  /** Returns for how long it has had no pending request. */
+  long getClientWaitMs() {
+    return idleSinceMs == 0 || hasPendingRequests() ? 0 : getIdleMs();
   }
 
   long getIdleMs() {

@@ -7,6 +7,7 @@ import io.probekv.core.txn.context.UserMetrics;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.SequenceMap;
+import io.probekv.protocol.SlowAttempt;
 import io.probekv.protocol.TransactionReport;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.InspectReply;
@@ -26,6 +27,7 @@ public final class TransactionTable {
   private final StartQueue startQueue;
   private final BatchQueue batchQueue;
   private final UserMetrics userMetrics;
+  private final SlowLog slowLog;
   private final SequenceMap<Transaction> admittedBySequence = new SequenceMap<>();
   private final long incarnation;
   private long nextSequence = 1;
@@ -35,6 +37,7 @@ public final class TransactionTable {
     startQueue = new StartQueue(context, this::admitTransaction);
     batchQueue = new BatchQueue(context, this::admitTransaction);
     userMetrics = new UserMetrics(context.loop().getMeters());
+    slowLog = new SlowLog(context);
     incarnation = context.loop().getRandom().nextLong();
   }
 
@@ -60,6 +63,7 @@ public final class TransactionTable {
           transaction.getLabel(),
           reply,
           transaction.getElapsedMicros());
+      slowLog.recordEnd(transaction, reply);
     }
   }
 
@@ -99,6 +103,10 @@ public final class TransactionTable {
 
   public List<TransactionReport> listOldestTransactions(int limit) {
     return streamAdmitted().limit(limit).map(TransactionTable::createReport).toList();
+  }
+
+  public List<SlowAttempt> listSlowAttempts() {
+    return slowLog.listAttempts();
   }
 
   public InspectReply.Killed.Result killTransaction(TxnId txnId) {
