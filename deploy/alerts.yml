@@ -110,6 +110,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A consumer of the change feed, or a continuous backup, is over a minute behind."
+      - alert: ProbeKvSnapshotDropped
+        expr: increase(probekv_snapshots_dropped_total[1h]) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations:
+          summary: "A named snapshot was dropped before its expiry; 'probekv snapshot list' has the cause."
       - alert: ProbeKvCertificateExpiring
         expr: probekv_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 0m

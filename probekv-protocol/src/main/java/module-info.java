@@ -9,6 +9,7 @@ module io.probekv.protocol {
   exports io.probekv.protocol.feed;
   exports io.probekv.protocol.peer;
   exports io.probekv.protocol.retry;
+  exports io.probekv.protocol.snapshot;
   exports io.probekv.protocol.stripe;
   exports io.probekv.protocol.wire;
 }

@@ -23,6 +23,7 @@ import io.probekv.cli.locks.KillCommand;
 import io.probekv.cli.locks.LocksCommand;
 import io.probekv.cli.locks.SlowLogCommand;
 import io.probekv.cli.locks.TransactionsCommand;
+import io.probekv.cli.snapshot.SnapshotCommand;
 import io.probekv.cli.status.StatusCommand;
 import io.probekv.server.command.RootCommand;
 import io.probekv.server.command.ServerCommand;
@@ -64,6 +65,7 @@ public final class Main {
             UpgradeCommand.class,
             TrustDiskCommand.class,
             AcceptLossCommand.class,
+            SnapshotCommand.class,
             FeedCommand.class,
             ChangesCommand.class,
             BackupCommand.class,

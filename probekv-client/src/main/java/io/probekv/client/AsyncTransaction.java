@@ -63,7 +63,8 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
             .withMaxAttempts(1)
             .withIdempotent(false)
             .createRetryPolicy(loop.getNowMicros(), null);
-    TransactionAttempt attempt = new TransactionAttempt(loop, options, retries);
+    TransactionAttempt attempt =
+        new TransactionAttempt(loop, options.requestCommitTimestamp(), retries);
     if (options.hasTimeout()) {
       attempt.startDeadlineTimer();
     }
@@ -169,6 +170,15 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
         List.of(prefix),
         (handle, begin) -> new TxnRequest.Scan(handle, begin, prefix, copiedCursor, limit, bounds),
         reply -> toScanPage((TxnReply.Page) reply));
+  }
+
+  /**
+   * Returns the timestamp of this explicit transaction's commit, once that has returned. It is 0
+   * without writes, and before {@code probekv upgrade finalize}. A snapshot has the commit exactly
+   * if its own timestamp is not less.
+   */
+  public long getCommitTimestamp() {
+    return attempt.getCommitTimestamp();
   }
 
   private static ScanPage toScanPage(TxnReply.Page page) {
@@ -323,7 +333,10 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
     return sendChecked(
         keys.get(0).getSlot(),
         keys,
-        (handle, begin) -> new TxnRequest.Get(keys, attempt.getRemainingMs()),
+        (handle, begin) ->
+            options.getSnapshot() == null
+                ? new TxnRequest.Get(keys, attempt.getRemainingMs())
+                : new TxnRequest.Read(handle, begin, false, keys),
         reply -> decoder.apply((TxnReply.Values) reply));
   }
 

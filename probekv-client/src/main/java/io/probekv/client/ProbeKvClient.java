@@ -359,6 +359,10 @@ public final class ProbeKvClient implements AutoCloseable {
     return MergedSubscription.open(new LoopFeedTransport(selectLoop()), options);
   }
 
+  public SnapshotAdmin getSnapshotAdmin() {
+    return new SnapshotAdmin(new ClusterCalls(selectLoop()));
+  }
+
   public FeedAdmin getFeedAdmin() {
     return new ShardFeedAdmin(new LoopFeedTransport(selectLoop()));
   }

@@ -148,6 +148,11 @@ public final class Transaction implements TransactionWriter, AutoCloseable {
     awaitResult(delegate::commit);
   }
 
+  /** See {@link AsyncTransaction#getCommitTimestamp}. */
+  public long getCommitTimestamp() {
+    return delegate.getCommitTimestamp();
+  }
+
   /** Ends the transaction without its writes, as {@link AsyncTransaction#validateReads} does. */
   public void validateReads() {
     awaitResult(delegate::validateReads);

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,7 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
   private @Nullable ScanRecovery scanRecovery;
   private @Nullable Runnable endTask;
   private long handle;
+
   private long firstRequestId;
   private long lastRequestId;
   private int routingSlot;
@@ -557,8 +559,20 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
     } else {
       validated = true;
       commitReply = reply;
+      reportCommit();
       endAttempt(decline);
     }
+  }
+
+  private void reportCommit() {
+    LongConsumer listener = options.getCommitListener();
+    if (listener != null && getCommitTimestamp() != 0) {
+      loop.runGuarded(() -> listener.accept(getCommitTimestamp()), error -> {});
+    }
+  }
+
+  long getCommitTimestamp() {
+    return commitReply instanceof Reply.Ok ok ? ok.commitTimestamp() : 0;
   }
 
   /**

@@ -8,11 +8,13 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.retry.RetryBudget;
 import io.probekv.protocol.retry.RetryPolicy;
+import io.probekv.protocol.snapshot.SnapshotReference;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of a transaction. Immutable; start from {@link #DEFAULT} or {@link #READ_ONLY}. */
@@ -40,6 +42,8 @@ public final class TransactionOptions {
     @Nullable Instant recordExpiry;
     byte[] requestDigest = IdempotencyRecord.NO_DIGEST;
     List<Key> initialLocks = List.of();
+    @Nullable SnapshotReference snapshot;
+    @Nullable LongConsumer commitListener;
     Consumer<ProbeKvException> abortListener = failure -> {};
 
     @Override
@@ -181,6 +185,55 @@ public final class TransactionOptions {
     return copyWith(v -> v.abortListener = value);
   }
 
+  /**
+   * Makes the transaction read-only, at the named snapshot {@code name}. Its reads fail with {@code
+   * ERR} if there is none. The cursors of its scans stay valid in later transactions.
+   */
+  public TransactionOptions withSnapshot(String name) {
+    return withSnapshot(name, 0);
+  }
+
+  /**
+   * Likewise, but only if that snapshot has {@code timestamp}. Workers that pass it cannot mix two
+   * snapshots that had the same name, and save a round trip between servers.
+   */
+  public TransactionOptions withSnapshot(String name, long timestamp) {
+    String problem = SnapshotReference.checkName(name);
+    if (problem != null) {
+      throw new IllegalArgumentException(problem);
+    }
+    return copyWith(
+        v -> {
+          v.readOnly = true;
+          v.snapshot = new SnapshotReference(name, timestamp);
+        });
+  }
+
+  /**
+   * Passes the timestamp of the call's commit to {@code value}, before the call returns. It is not
+   * called if the call wrote nothing, or only found the record of an earlier commit. It runs on an
+   * event loop, and must not block.
+   */
+  public TransactionOptions withCommitListener(LongConsumer value) {
+    Objects.requireNonNull(value, "commitListener");
+    return copyWith(v -> v.commitListener = value);
+  }
+
+  /** Returns options with which the coordinator reports the timestamp of a commit. */
+  TransactionOptions requestCommitTimestamp() {
+    return values.readOnly || values.commitListener != null
+        ? this
+        : withCommitListener(timestamp -> {});
+  }
+
+  @Nullable SnapshotReference getSnapshot() {
+    return values.snapshot;
+  }
+
+  @Nullable LongConsumer getCommitListener() {
+    return values.commitListener;
+  }
+
   public boolean readOnly() {
     return values.readOnly;
   }
@@ -292,7 +345,9 @@ public final class TransactionOptions {
         readsUncommitted,
         remainingMs,
         getExpiryTimestamp(),
-        traceId());
+        traceId(),
+        values.snapshot,
+        values.commitListener != null);
   }
 
   private int computeLockTimeoutMs(int retryRemainingMs) {

@@ -36,6 +36,7 @@ final class LayeringTest {
           Map.entry("storage", Set.of("runtime")),
           Map.entry("expiry", Set.of("storage")),
           Map.entry("feed", Set.of("storage")),
+          Map.entry("snapshot", Set.of("expiry", "storage")),
           Map.entry("flow", Set.of("collection")),
           Map.entry("stripe", Set.of("collection", "runtime", "storage")),
           Map.entry("legacy", Set.of("expiry", "replication", "shard", "storage")),
@@ -56,6 +57,7 @@ final class LayeringTest {
                   "lock",
                   "replication",
                   "runtime",
+                  "snapshot",
                   "storage",
                   "stripe")),
           Map.entry(

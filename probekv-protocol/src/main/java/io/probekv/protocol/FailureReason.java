@@ -24,7 +24,9 @@ public enum FailureReason {
   /** A shard no longer has the backup's lease on the change feed. */
   FEED_LEASE_ENDED(7),
   /** A direct lock request has waited for its key, and must be repeated through the coordinator. */
-  DIRECT_WAIT_ENDED(8);
+  DIRECT_WAIT_ENDED(8),
+  /** A snapshot already has the requested name. */
+  SNAPSHOT_EXISTS(20);
 
   private static final FailureReason[] VALUES = values();
 

@@ -2,6 +2,8 @@ package io.probekv.protocol;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * The cursor of a scan that is limited to a range of slots: a marker byte, the range's last slot in
@@ -31,6 +33,19 @@ public final class SlotCursor {
         .putChar((char) slot)
         .put(keyBytes)
         .array();
+  }
+
+  /** Returns the first cursors of {@code count} scans that together read every slot once. */
+  public static List<byte[]> divideSlots(int count) {
+    if (count < 1 || count > Key.SLOT_COUNT) {
+      throw new IllegalArgumentException("count " + count + " is outside 1 to " + Key.SLOT_COUNT);
+    }
+    return LongStream.range(0, count)
+        .mapToObj(
+            i ->
+                ofRange(
+                    (int) (i * Key.SLOT_COUNT / count), (int) ((i + 1) * Key.SLOT_COUNT / count)))
+        .toList();
   }
 
   public static boolean isLimited(byte[] cursor) {

@@ -15,6 +15,9 @@ public enum SeedRange {
   FEED(500_000, "500000 to 749999 modulo 10^6", "Change feed, backup and slow scans"),
   TIMESTAMPS(750_000, "750000 to 999999 modulo 10^6, positive", "Clock steps and late TTL changes"),
   OUTAGES(50_000_000_000L, "5*10^10 up to 10^11, also raft", "Reboots during an outage"),
+
+  NAMED_SNAPSHOTS(
+      10_000_000_000L, "10^10 up to 2*10^10, of either sign", "Named snapshots, with the feed"),
   SLOW_COORDINATORS(100_000_000_000L, "10^11 up to 2*10^11", "Slow coordinators, with stripes"),
   REPEATS(200_000_000_000L, "2*10^11 up to 4*10^11", "Repeated payments with short record TTLs"),
   FALSE_SUSPICIONS(400_000_000_000L, "4*10^11 up to 5*10^11", "Failure detectors suspect too soon"),
@@ -53,8 +56,10 @@ public enum SeedRange {
       case STRIPES -> Math.floorMod(seed, 16) >= firstSeed || SLOW_COORDINATORS.containsSeed(seed);
       case ATTEMPTS, TIMESTAMPS -> seed > 0 && quarterStart == firstSeed;
       case FORCED_WAITS -> Math.floorMod(seed, 250_000L) / 50_000 * 50_000 == firstSeed;
-      case FEED -> quarterStart == firstSeed;
       case OUTAGES, SLOW_COORDINATORS, REPEATS -> seed / firstSeed == 1;
+
+      case FEED -> quarterStart == firstSeed || NAMED_SNAPSHOTS.containsSeed(seed);
+      case NAMED_SNAPSHOTS -> Math.abs(seed / firstSeed) == 1;
       case FALSE_SUSPICIONS -> seed >= firstSeed && seed < ACCEPTED_LOSS.firstSeed;
       case ACCEPTED_LOSS, INTERRUPTED_LOSS -> seed >= firstSeed && seed < EARLY_RELEASE.firstSeed;
       case EARLY_RELEASE -> seed >= firstSeed || seed <= -firstSeed;

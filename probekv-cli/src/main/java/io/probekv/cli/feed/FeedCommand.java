@@ -1,6 +1,7 @@
 package io.probekv.cli.feed;
 
 import io.probekv.cli.common.ConnectOptions;
+import io.probekv.cli.common.Durations;
 import io.probekv.cli.common.JsonOutput;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.feed.FeedAdmin;
@@ -11,12 +12,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,10 +23,6 @@ import picocli.CommandLine.Spec;
 /** {@code probekv feed}. */
 @Command(name = "feed", description = "Show the change feed's state, or set its retention.")
 public final class FeedCommand implements Callable<Integer> {
-  private static final Pattern DURATION = Pattern.compile("(\\d{1,9})([smhd])");
-  private static final Map<String, TimeUnit> UNITS =
-      Map.of("s", TimeUnit.SECONDS, "m", TimeUnit.MINUTES, "h", TimeUnit.HOURS, "d", TimeUnit.DAYS);
-
   @Mixin ConnectOptions connection = new ConnectOptions();
 
   @Option(
@@ -114,16 +106,14 @@ public final class FeedCommand implements Callable<Integer> {
     if (text.equals("off") || text.equals("0")) {
       return Duration.ZERO;
     }
-    Matcher parts = DURATION.matcher(text);
-    if (!parts.matches()) {
+    Duration duration = Durations.parseDuration(text);
+    if (duration == null) {
       throw new IllegalArgumentException(
           "--retention '" + text + "' is not a duration such as 90s, 30m, 24h or 7d, or off");
     }
-    long retentionMs =
-        Objects.requireNonNull(UNITS.get(parts.group(2))).toMillis(Long.parseLong(parts.group(1)));
-    if (retentionMs > FeedRequest.MAX_RETENTION_MS) {
+    if (duration.toMillis() > FeedRequest.MAX_RETENTION_MS) {
       throw new IllegalArgumentException("--retention " + text + " exceeds the limit of 365d");
     }
-    return Duration.ofMillis(retentionMs);
+    return duration;
   }
 }

@@ -57,6 +57,7 @@ public final class AuditEvents {
             || request instanceof ClusterRequest.LossRequest
             || request instanceof ClusterRequest.FinalizeUpgrade
             || request instanceof ClusterRequest.TransferLeader
+            || request instanceof ClusterRequest.SnapshotRequest
             || request instanceof ClusterRequest.Feed;
     return isPublic ? request.toString() : request.getClass().getSimpleName();
   }

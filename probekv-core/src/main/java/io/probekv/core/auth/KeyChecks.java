@@ -62,6 +62,7 @@ final class KeyChecks {
     return request instanceof TxnRequest.KeepAlive
         || request instanceof TxnRequest.Ping
         || request instanceof ClusterRequest.GetMap
+        || request instanceof ClusterRequest.ListSnapshots
         || request instanceof InspectRequest.GetVersion;
   }
 

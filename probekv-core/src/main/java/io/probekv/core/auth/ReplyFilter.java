@@ -99,6 +99,7 @@ public final class ReplyFilter {
         || reply instanceof TxnReply.Locked
         || reply instanceof TxnReply.Pong
         || reply instanceof ClusterReply.CurrentMap
+        || reply instanceof ClusterReply.Snapshots
         || reply instanceof InspectReply.Version;
   }
 

@@ -81,6 +81,7 @@ public enum Role {
             || request instanceof TxnRequest.Ping
             || request instanceof ClusterRequest.GetMap
             || request instanceof ClusterRequest.StreamFeed
+            || request instanceof ClusterRequest.ListSnapshots
         ? READ_ONLY
         : ADMIN;
   }

@@ -88,6 +88,19 @@ public final class ExpiringKeys {
         && table.computeExpiredMask(cutoff.computeExpiredTime()) != 0;
   }
 
+  /** Lists the partitions that the next checkpoint can drop at {@code cutoff}. */
+  public List<PartitionTable.Partition> listExpiredPartitions(ExpiryCutoff cutoff) {
+    return canDropPartition(cutoff)
+        ? table.partitions().stream()
+            .filter(partition -> partition.maxExpiry() <= cutoff.computeExpiredTime())
+            .toList()
+        : List.of();
+  }
+
+  public int computePartitionMask() {
+    return table.computeMask();
+  }
+
   /** Returns the state of a shard that splits off. It must follow the next checkpoint's changes. */
   public StoreBatch forkState(int childShardId) {
     hasUnstoredFork = true;
@@ -98,17 +111,19 @@ public final class ExpiringKeys {
    * Returns {@code changes} with each value in its partition.
    *
    * @param droppedCutoff the partitions that it has expired are deleted
+   * @param keptMask exceptions, because a named snapshot still reads them
    * @param latestCutoff the one in force at the checkpoint
    */
   public StoreBatch takeCheckpoint(
       StoreBatch changes,
       ExpiryCutoff droppedCutoff,
+      int keptMask,
       ExpiryCutoff latestCutoff,
       long shardTime,
       boolean usesPartitions) {
     int droppedMask =
         canDropPartition(droppedCutoff)
-            ? table.computeExpiredMask(droppedCutoff.computeExpiredTime())
+            ? table.computeExpiredMask(droppedCutoff.computeExpiredTime()) & ~keptMask
             : 0;
     PartitionTable storedTable = table;
     long earliestMainExpiry = sweeper.getEarliestExpiry();
@@ -119,7 +134,8 @@ public final class ExpiringKeys {
     hasUnstoredFork = false;
     return writer -> {
       PartitionWriter partitions =
-          new PartitionWriter(store, writer, storedTable, droppedMask, shardTime, usesPartitions);
+          new PartitionWriter(
+              store, writer, storedTable, droppedMask, keptMask, shardTime, usesPartitions);
       changes.writeTo(partitions);
       for (int mask = droppedMask; mask != 0; mask &= mask - 1) {
         writer.deleteRange(StoreKeys.getPartitionRange(range, Integer.numberOfTrailingZeros(mask)));

@@ -23,8 +23,10 @@ public record PartitionTable(
    * Values with similar expiry times, which are deleted together.
    *
    * @param expiryLimit no value with a later expiry time is added
+   * @param minStamp the least of its values' stamps
    */
-  public record Partition(int index, long expiryLimit, long minExpiry, long maxExpiry) {}
+  public record Partition(
+      int index, long expiryLimit, long minExpiry, long maxExpiry, long minStamp) {}
 
   /** Returns the table of {@code shardId}, or null if the replica has never used a partition. */
   public static @Nullable PartitionTable readFrom(

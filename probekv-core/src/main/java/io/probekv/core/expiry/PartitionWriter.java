@@ -41,6 +41,8 @@ final class PartitionWriter implements StoreWriter {
   private final long[] expiryLimits = new long[PARTITION_COUNT];
   private final long[] minExpiries = new long[PARTITION_COUNT];
   private final long[] maxExpiries = new long[PARTITION_COUNT];
+  private final long[] minStamps = new long[PARTITION_COUNT];
+  private final int keptMask;
   private int openMask;
   private int lastOpenedIndex;
   private long searchCredit = INITIAL_CREDIT;
@@ -48,6 +50,7 @@ final class PartitionWriter implements StoreWriter {
 
   /**
    * @param droppedMask the partitions of {@code table} that the checkpoint deletes
+   * @param keptMask the expired partitions that remain, and take no more values
    * @param usesPartitions false writes all values to the main partition
    */
   PartitionWriter(
@@ -55,6 +58,7 @@ final class PartitionWriter implements StoreWriter {
       StoreWriter output,
       PartitionTable table,
       int droppedMask,
+      int keptMask,
       long shardTime,
       boolean usesPartitions) {
     this.store = store;
@@ -62,6 +66,7 @@ final class PartitionWriter implements StoreWriter {
     this.shardTime = shardTime;
     this.usesPartitions = usesPartitions;
     this.droppedMask = droppedMask;
+    this.keptMask = keptMask;
     storedMask = table.computeMask() & ~droppedMask;
     openMask = storedMask;
     lastOpenedIndex = table.lastOpenedIndex();
@@ -71,6 +76,7 @@ final class PartitionWriter implements StoreWriter {
       expiryLimits[partition.index()] = partition.expiryLimit();
       minExpiries[partition.index()] = partition.minExpiry();
       maxExpiries[partition.index()] = partition.maxExpiry();
+      minStamps[partition.index()] = partition.minStamp();
     }
   }
 
@@ -89,7 +95,11 @@ final class PartitionWriter implements StoreWriter {
       int index = Integer.numberOfTrailingZeros(mask);
       partitions.add(
           new PartitionTable.Partition(
-              index, expiryLimits[index], minExpiries[index], maxExpiries[index]));
+              index,
+              expiryLimits[index],
+              minExpiries[index],
+              maxExpiries[index],
+              minStamps[index]));
     }
     return new PartitionTable(
         partitions,
@@ -111,6 +121,8 @@ final class PartitionWriter implements StoreWriter {
       index = usesPartitions ? selectPartition(expiry) : MAIN_PARTITION;
       minExpiries[index] = Math.min(minExpiries[index], expiry);
       maxExpiries[index] = Math.max(maxExpiries[index], expiry);
+      minStamps[index] =
+          Math.min(minStamps[index], StoredValues.getStamp(value, valueOffset, valueLength));
       mainExpiringBytes += index == MAIN_PARTITION ? keyLength + valueLength : 0;
     }
     boolean searchesAll = storedMask != 0 && ++searchCredit >= SEARCH_COST;
@@ -153,7 +165,7 @@ final class PartitionWriter implements StoreWriter {
     // The excess lets a value that expires just before a partition's first one share it.
     long maxLimit = expiry + spanMicros + spanMicros / 3;
     int selected = MAIN_PARTITION;
-    for (int mask = openMask; mask != 0; mask &= mask - 1) {
+    for (int mask = openMask & ~keptMask; mask != 0; mask &= mask - 1) {
       int index = Integer.numberOfTrailingZeros(mask);
       if (expiry <= expiryLimits[index] && expiryLimits[index] <= maxLimit) {
         selected = index;
@@ -174,6 +186,7 @@ final class PartitionWriter implements StoreWriter {
     openMask |= 1 << lastOpenedIndex;
     expiryLimits[lastOpenedIndex] = expiryLimit;
     minExpiries[lastOpenedIndex] = ExpirySweeper.NEVER;
+    minStamps[lastOpenedIndex] = Long.MAX_VALUE;
     return lastOpenedIndex;
   }
 

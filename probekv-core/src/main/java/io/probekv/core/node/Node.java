@@ -47,6 +47,7 @@ public final class Node {
   private final ServerContext context;
   private final Placement placement;
   private final ClusterClock clock;
+  private final HybridClock placementClock;
   private final Coordinator coordinator;
   private final ShardHost shardHost;
   private final ReplicaHost replicaHost;
@@ -68,6 +69,7 @@ public final class Node {
     clock =
         new ClusterClock(
             loop, placement.getRouter(), context.clockStore, index -> context.getNode(index).clock);
+    placementClock = createHybridClock();
     coordinator =
         new Coordinator(
             loop,
@@ -137,7 +139,7 @@ public final class Node {
 
   private StateMachine openStateMachine(int groupId, ReplicatedLog log) {
     return groupId == ClusterMap.PLACEMENT_GROUP_ID
-        ? placement.openGroup(store, log, context.settings.placement())
+        ? placement.openGroup(store, log, context.settings.placement(), placementClock)
         : shardHost.openShard(groupId, log);
   }
 

@@ -4,6 +4,7 @@ import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
+import io.probekv.core.runtime.Interval;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.drain.DeferredMessages;
 import io.probekv.core.shard.environment.CommandLog;
@@ -14,6 +15,7 @@ import io.probekv.core.shard.report.ContentionSampler;
 import io.probekv.core.shard.state.CommandPrefetcher;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
+import io.probekv.core.snapshot.SnapshotLayers;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoredValues;
@@ -34,6 +36,9 @@ public final class Shard implements StateMachine {
 
   private static final long MIN_BACKLOG_BYTES = 1 << 20;
 
+  /** Paces the checkpoints that only move the values of named snapshots. */
+  private static final long SNAPSHOT_WORK_INTERVAL_MS = 200;
+
   /** An expired key is deleted this much later, so that open snapshots can still read it. */
   private static final int SWEEP_AGE_SECONDS = 10;
 
@@ -53,6 +58,7 @@ public final class Shard implements StateMachine {
   private final Runnable onClosed;
   private final DeferredMessages deferredMessages;
   private final LeaderSearches searches;
+  private final Interval snapshotWorkInterval = new Interval(SNAPSHOT_WORK_INTERVAL_MS);
   private final MemoryCharge fenceCharge;
   private final MemoryCharge prepareCharge;
   private @Nullable ShardLeader leader;
@@ -127,6 +133,10 @@ public final class Shard implements StateMachine {
     if (leader != null) {
       leader.getSplitter().requestSplit(new ShardCommand.Split(splitSlot, childShardId));
     }
+  }
+
+  public SnapshotLayers getSnapshotLayers() {
+    return state.getData().getLayers();
   }
 
   public int countRetainedSnapshots() {
@@ -278,7 +288,9 @@ public final class Shard implements StateMachine {
   @Override
   public boolean isBacklogged() {
     long dirtyBytes = state.getData().getDirtyBytes();
+    // The next entry may start a snapshot, and checkpoints free the dropped ones' partitions.
     return dirtyBytes > ShardData.MAX_DIRTY_BYTES
+        || state.getData().getLayers().countFreePartitions() == 0
         || state.getFeed().estimateDirtyBytes()
             > Math.max(MIN_BACKLOG_BYTES, environment.getReplicaShareBytes() / 8)
         || (dirtyBytes > MIN_BACKLOG_BYTES && state.getData().isBlockingEviction());
@@ -388,7 +400,8 @@ public final class Shard implements StateMachine {
     if (leader != null) {
       leader.tick();
     }
-    if (state.getData().needsCheckpoint()) {
+    if (state.getData().needsCheckpoint()
+        || (state.hasSnapshotWork() && snapshotWorkInterval.tryStart(tickTimeMs))) {
       requestCheckpoint();
     }
     if (!isBacklogged()) {

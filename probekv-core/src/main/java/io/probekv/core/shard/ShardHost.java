@@ -57,6 +57,7 @@ public final class ShardHost {
   private final ValueTable cache;
   private final SnapshotPins pins;
   private final ContentionSampler contention;
+  private final SnapshotSpaceMonitor snapshotSpace;
   private final KeyPrefetcher prefetcher;
   private final Int2ObjectLinkedOpenHashMap<Shard> shards = new Int2ObjectLinkedOpenHashMap<>();
   private final TickSchedule tickSchedule = new TickSchedule();
@@ -89,6 +90,7 @@ public final class ShardHost {
     pins = new SnapshotPins(loop, store, environment.readBudget);
     prefetcher = keyLoader.getPrefetcher();
     contention = new ContentionSampler(loop);
+    snapshotSpace = new SnapshotSpaceMonitor(environment);
     loop.schedule(TICK_MS, this::tick);
   }
 
@@ -249,6 +251,7 @@ public final class ShardHost {
     environment.readBudget.refill();
     environment.setReplicaCount(shards.size());
     pins.checkOwners();
+    snapshotSpace.checkReplicas(shards.values());
     tickCount++;
     List<Shard> dueShards = listDueShards();
     contention.sampleLocks(

@@ -11,6 +11,7 @@ import io.probekv.core.shard.locking.DirectLocker;
 import io.probekv.core.shard.locking.LockService;
 import io.probekv.core.shard.locking.TransactionRegistry;
 import io.probekv.core.shard.read.HistoryReadQueue;
+import io.probekv.core.shard.read.NamedSnapshotService;
 import io.probekv.core.shard.read.QueuedPrepareReporter;
 import io.probekv.core.shard.read.QueuedPrepareTracker;
 import io.probekv.core.shard.read.ReadBarrier;
@@ -70,6 +71,7 @@ final class ShardLeader {
             new QueuedPrepareReporter(context, registry),
             historyReads,
             scans,
+            new NamedSnapshotService(context, barrier, pins),
             context.expiry,
             context.feed);
     context.feed.setPrepareFinder(registry::findVotedPrepare);

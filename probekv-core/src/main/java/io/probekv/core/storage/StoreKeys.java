@@ -19,12 +19,17 @@ public final class StoreKeys {
   public static final int DATA_HEADER_BYTES = 3;
 
   /**
-   * A user's key is stored in one of these partitions, whose index is added to its first byte. All
-   * but the main one hold only values with an expiry time.
+   * A user's current value is stored in one of these partitions, whose index is added to its first
+   * byte. All but the main one hold only values with an expiry time.
    */
   public static final int PARTITION_COUNT = 25;
 
   public static final int MAIN_PARTITION = 0;
+
+  /** The partitions from this one on hold the replaced values of named snapshots. */
+  public static final int FIRST_LAYER_PARTITION = PARTITION_COUNT;
+
+  public static final int ALL_PARTITION_COUNT = 64;
 
   /** No group has this id. */
   private static final int TEMPORARY_GROUP_ID = -1;
@@ -104,7 +109,7 @@ public final class StoreKeys {
   public static List<KeyRange> listStoredRanges(List<KeyRange> ranges) {
     List<KeyRange> storedRanges = new ArrayList<>();
     for (KeyRange range : ranges) {
-      int partitionCount = range.start()[0] == DATA_PREFIX ? PARTITION_COUNT : 1;
+      int partitionCount = range.start()[0] == DATA_PREFIX ? ALL_PARTITION_COUNT : 1;
       for (int index = 0; index < partitionCount; index++) {
         storedRanges.add(getPartitionRange(range, index));
       }

@@ -10,9 +10,9 @@ public interface StoreWriter {
   }
 
   /**
-   * Puts a metadata key outside the batch's atomicity, so that the batch's memory stays bounded.
-   * Such puts take effect in their order, before all other changes of the batch, and may survive a
-   * crash without those.
+   * Puts a key outside the batch's atomicity, so that the batch's memory stays bounded. Such puts
+   * take effect in their order, before all other changes of the batch, and may survive a crash
+   * without those.
    */
   default void putSeparately(byte[] key, byte[] value) {
     put(key, value);

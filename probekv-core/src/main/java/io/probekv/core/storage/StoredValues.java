@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of a value: a flag byte, an expiry time in shard time if the flag's lowest bit is
- * set, then the user's bytes. The other seven bits are the code of the value's kind.
+ * set, then the user's bytes. The next six bits are the code of the value's kind.
+ *
+ * <p>In the store, the highest bit says that a <em>stamp</em> follows: the timestamp of a named
+ * snapshot that precedes the value's write. Readers remove it before they decode the value.
  */
 public final class StoredValues {
   /** The expiry time of a value that never expires. */
@@ -18,7 +21,11 @@ public final class StoredValues {
 
   public static final int MAX_HEADER_BYTES = 1 + Long.BYTES;
 
+  public static final long NO_STAMP = 0;
+  public static final int STAMP_BYTES = Long.BYTES;
+
   private static final int EXPIRY_FLAG = 1;
+  private static final int STAMP_FLAG = 0x80;
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
@@ -56,7 +63,7 @@ public final class StoredValues {
 
   /** Returns the kind that the stored value at {@code offset} was written with. */
   public static ValueKind getExactKind(byte[] bytes, int offset) {
-    return KINDS[(bytes[offset] & 0xFF) >> 1];
+    return KINDS[(bytes[offset] & STAMP_FLAG - 1) >> 1];
   }
 
   /** Returns the kind of {@code stored}, which is {@code PLAIN} for a missing value. */
@@ -110,6 +117,38 @@ public final class StoredValues {
     return expiry == NO_EXPIRY
         ? 0
         : Math.max(1, Math.min(Limits.MAX_TTL_MS, (expiry - shardTime + 999) / 1000));
+  }
+
+  public static long getStamp(byte @Nullable [] stored) {
+    return stored == null ? NO_STAMP : getStamp(stored, 0, stored.length);
+  }
+
+  public static long getStamp(byte[] bytes, int offset, int length) {
+    return (bytes[offset] & STAMP_FLAG) == 0
+        ? NO_STAMP
+        : (long) LONG.get(bytes, offset + length - STAMP_BYTES);
+  }
+
+  /** Returns {@code stored} itself if it has no stamp, and otherwise a copy. */
+  public static byte @Nullable [] removeStamp(byte @Nullable [] stored) {
+    return stored == null || (stored[0] & STAMP_FLAG) == 0 ? stored : setStamp(stored, NO_STAMP);
+  }
+
+  /** Returns a copy of {@code stored} with {@code stamp} instead of its own. */
+  public static byte[] setStamp(byte[] stored, long stamp) {
+    int length = stored.length - ((stored[0] & STAMP_FLAG) == 0 ? 0 : STAMP_BYTES);
+    byte[] copy = Arrays.copyOf(stored, length + (stamp == NO_STAMP ? 0 : STAMP_BYTES));
+    copy[0] &= STAMP_FLAG - 1;
+    if (stamp != NO_STAMP) {
+      appendStamp(copy, length, stamp);
+    }
+    return copy;
+  }
+
+  /** Stamps the stored value in the first {@code length} bytes of {@code buffer}. */
+  public static void appendStamp(byte[] buffer, int length, long stamp) {
+    buffer[0] |= (byte) STAMP_FLAG;
+    LONG.set(buffer, length, stamp);
   }
 
   private static int getKindCode(ValueKind kind) {

@@ -136,7 +136,10 @@ public final class ClientSession extends Session {
 
   /** Returns whether the scan may go on. Otherwise it has been answered. */
   private static boolean admitScan(Transaction transaction, long requestId, Key prefix) {
-    String excess = transaction.addScan(!prefix.hasHashTag());
+    String excess =
+        transaction.getOptions().snapshot() != null
+            ? null
+            : transaction.addScan(!prefix.hasHashTag());
     return mayContinue(
         transaction,
         requestId,

@@ -1,5 +1,6 @@
 package io.probekv.protocol.client;
 
+import io.probekv.protocol.SnapshotInfo;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Inventory;
@@ -82,4 +83,8 @@ public sealed interface ClusterReply extends Reply {
       }
     }
   }
+
+  @Tag(56)
+  @Since(ClusterVersions.THIRD)
+  record Snapshots(List<SnapshotInfo> snapshots) implements ClusterReply {}
 }

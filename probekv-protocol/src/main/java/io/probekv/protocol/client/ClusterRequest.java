@@ -1,15 +1,20 @@
 package io.probekv.protocol.client;
 
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.Resumption;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.feed.FeedRequest;
+import io.probekv.protocol.snapshot.SnapshotCatalog;
+import io.probekv.protocol.snapshot.SnapshotReference;
 import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A request about membership or placement. Each is idempotent. Tags 32 to 63. */
 public sealed interface ClusterRequest extends Request {
@@ -118,4 +123,41 @@ public sealed interface ClusterRequest extends Request {
     /** A read of the shard that starts at {@code firstSlot}. */
     public record ShardRead(int firstSlot, FeedRequest.Read read) {}
   }
+
+  /** A request about named snapshots, which the placement leader answers. */
+  sealed interface SnapshotRequest extends ClusterRequest {}
+
+  /**
+   * Takes a snapshot at {@code timestamp}, or as soon as possible if that is 0. The reply is {@link
+   * ClusterReply.Snapshots} with that one, once every shard has it.
+   *
+   * @param requestId random, and the same in every repeat
+   */
+  @Tag(56)
+  @Since(ClusterVersions.THIRD)
+  record CreateSnapshot(String name, @Fixed long requestId, long timestamp, long keepMs)
+      implements SnapshotRequest {
+    /** Returns a message that names an invalid component, or null. */
+    public @Nullable String findProblem() {
+      String problem = SnapshotReference.checkName(name);
+      problem =
+          problem != null
+              ? problem
+              : Limits.checkRange(
+                  "keepMs", keepMs, SnapshotCatalog.MIN_KEEP_MS, SnapshotCatalog.MAX_KEEP_MS);
+      return problem != null
+          ? problem
+          : Limits.checkRange("timestamp", timestamp, 0, Limits.MAX_EXPIRY_MS * 1000);
+    }
+  }
+
+  /** The reply is {@link Reply.Ok} once no snapshot has both {@code name} and {@code timestamp}. */
+  @Tag(57)
+  @Since(ClusterVersions.THIRD)
+  record DeleteSnapshot(String name, long timestamp) implements SnapshotRequest {}
+
+  /** The reply is {@link ClusterReply.Snapshots}, oldest first. */
+  @Tag(58)
+  @Since(ClusterVersions.THIRD)
+  record ListSnapshots() implements SnapshotRequest {}
 }

@@ -32,9 +32,19 @@ public sealed interface Reply
         : this;
   }
 
-  /** Success without a result. */
+  /**
+   * Success without a result.
+   *
+   * @param commitTimestamp 0 unless this request committed writes, and {@link
+   *     TxnOptions#reportsTimestamp()}
+   */
   @Tag(0)
-  record Ok() implements Reply {}
+  record Ok(@Since(value = ClusterVersions.THIRD, ignorable = true) long commitTimestamp)
+      implements Reply {
+    public Ok() {
+      this(0);
+    }
+  }
 
   /**
    * A failure. It ends the transaction, and all of its pending requests get the same one.

@@ -1,7 +1,9 @@
 package io.probekv.protocol.client;
 
+import io.probekv.protocol.snapshot.SnapshotReference;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Since;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of one attempt, sent with its first request.
@@ -21,6 +23,8 @@ import io.probekv.protocol.wire.Since;
  * @param expiryTimestamp 0, or the timestamp after which the attempt can neither lock nor prepare.
  *     An idempotency record that it writes with a TTL expires only after that timestamp.
  * @param traceId appears in the slow log; may be empty
+ * @param snapshot the named snapshot that a read-only attempt reads, or null
+ * @param reportsTimestamp whether the reply to a commit with writes has its timestamp
  */
 public record TxnOptions(
     boolean readOnly,
@@ -31,7 +35,9 @@ public record TxnOptions(
     boolean readsUncommitted,
     int timeoutMs,
     @Since(ClusterVersions.THIRD) long expiryTimestamp,
-    @Since(value = ClusterVersions.THIRD, ignorable = true) String traceId) {
+    @Since(value = ClusterVersions.THIRD, ignorable = true) String traceId,
+    @Since(ClusterVersions.THIRD) @Nullable SnapshotReference snapshot,
+    @Since(value = ClusterVersions.THIRD, ignorable = true) boolean reportsTimestamp) {
   /** The lock timeout of a server whose settings name no other. */
   public static final int DEFAULT_LOCK_TIMEOUT_MS = 10_000;
 
@@ -58,7 +64,9 @@ public record TxnOptions(
         false,
         remainingMs,
         expiryTimestamp,
-        traceId);
+        traceId,
+        snapshot,
+        reportsTimestamp);
   }
 
   public TxnOptions withoutUncommittedReads() {
@@ -71,7 +79,9 @@ public record TxnOptions(
         false,
         timeoutMs,
         expiryTimestamp,
-        traceId);
+        traceId,
+        snapshot,
+        reportsTimestamp);
   }
 
   public TxnOptions withExpiry(long timestamp) {
@@ -84,7 +94,9 @@ public record TxnOptions(
         readsUncommitted,
         timeoutMs,
         timestamp,
-        traceId);
+        traceId,
+        snapshot,
+        reportsTimestamp);
   }
 
   public TxnOptions withTraceId(String id) {
@@ -99,7 +111,51 @@ public record TxnOptions(
             readsUncommitted,
             timeoutMs,
             expiryTimestamp,
-            id);
+            id,
+            snapshot,
+            reportsTimestamp);
+  }
+
+  public TxnOptions withSnapshot(@Nullable SnapshotReference named) {
+    return named == null && snapshot == null
+        ? this
+        : new TxnOptions(
+            readOnly,
+            age,
+            lockTimeoutMs,
+            label,
+            idempotent,
+            readsUncommitted,
+            timeoutMs,
+            expiryTimestamp,
+            traceId,
+            named,
+            reportsTimestamp);
+  }
+
+  /** Creates the options of an attempt that reads no named snapshot, and reports no timestamp. */
+  public TxnOptions(
+      boolean readOnly,
+      long age,
+      int lockTimeoutMs,
+      String label,
+      boolean idempotent,
+      boolean readsUncommitted,
+      int timeoutMs,
+      long expiryTimestamp,
+      String traceId) {
+    this(
+        readOnly,
+        age,
+        lockTimeoutMs,
+        label,
+        idempotent,
+        readsUncommitted,
+        timeoutMs,
+        expiryTimestamp,
+        traceId,
+        null,
+        false);
   }
 
   /** Creates the options of an attempt without a trace id. */
@@ -121,7 +177,9 @@ public record TxnOptions(
         readsUncommitted,
         timeoutMs,
         expiryTimestamp,
-        "");
+        "",
+        null,
+        false);
   }
 
   /** Creates the options of an attempt without an expiry. */
@@ -163,6 +221,8 @@ public record TxnOptions(
             readsUncommitted,
             (int) limitMs,
             expiryTimestamp,
-            traceId);
+            traceId,
+            snapshot,
+            reportsTimestamp);
   }
 }

@@ -8,6 +8,7 @@ import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.cluster.SlowServer;
+import io.probekv.protocol.snapshot.SnapshotCatalog;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
 import io.probekv.protocol.wire.Since;
@@ -217,6 +218,32 @@ public sealed interface PlacementMessage extends PeerMessage {
       return query.parentShardId();
     }
   }
+
+  /**
+   * A shard leader's answer to {@link SnapshotMessage.SyncCatalog}.
+   *
+   * @param catalog the shard's, if it is newer than the sender's
+   * @param timestamp no replica has applied anything later before the catalog, or the maximum if
+   *     that is not known yet
+   * @param keptTimestamps those of the snapshots that the leader has
+   * @param storedBytes one size for each of them
+   */
+  @Tag(190)
+  @Since(ClusterVersions.THIRD)
+  record SnapshotReport(
+      int firstSlot,
+      int endSlot,
+      long catalogVersion,
+      @Nullable SnapshotCatalog catalog,
+      @Fixed long timestamp,
+      long[] keptTimestamps,
+      long[] storedBytes)
+      implements PlacementMessage {}
+
+  /** A replica of the sender lacks the published snapshots at {@code timestamp}. */
+  @Tag(191)
+  @Since(ClusterVersions.THIRD)
+  record SnapshotLost(@Fixed long timestamp, String reason) implements PlacementMessage {}
 
   /**
    * An instruction of the placement leader to a group's leader. A stale or repeated one is

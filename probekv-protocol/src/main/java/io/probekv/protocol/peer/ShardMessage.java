@@ -32,6 +32,7 @@ public sealed interface ShardMessage extends PeerMessage
         ShardMessage.Query,
         ShardMessage.UnresolvedReport,
         ShardMessage.QueuedPreparesReport,
+        SnapshotMessage,
         StripeMessage.ToShard,
         FeedMessage.ToShard {
   /** The commit timestamp of a transaction that aborted. */
@@ -60,7 +61,17 @@ public sealed interface ShardMessage extends PeerMessage
   sealed interface VoteMessage extends ShardMessage {}
 
   /** A message that the coordinator resends until it gets a {@link CoordinatorMessage.Response}. */
-  sealed interface Call extends ShardMessage {
+  sealed interface Call extends ShardMessage
+      permits LockingCall,
+          Cancel,
+          Withdraw,
+          ConfirmLocks,
+          AwaitDependencies,
+          ReadSnapshot,
+          PinSnapshot,
+          RetainSnapshot,
+          ReadPage,
+          SnapshotMessage.Read {
     /** Returns whether the call needs only the start of each value that it reads. */
     default boolean truncatesValues() {
       return false;

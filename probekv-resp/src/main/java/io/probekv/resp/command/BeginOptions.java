@@ -4,6 +4,7 @@ import io.probekv.protocol.IdempotencyRecord;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.peer.TokenMessage;
+import io.probekv.protocol.snapshot.SnapshotReference;
 import io.probekv.resp.codec.ArgumentReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public record BeginOptions(
   static BeginOptions parseOptions(ArgumentReader arguments, long newAge, String defaultLabel) {
     boolean readOnly = false;
     Key idempotencyKey = null;
+    SnapshotReference snapshot = null;
     String label = defaultLabel;
     String traceId = "";
     long inheritedAge = 0;
@@ -50,6 +52,7 @@ public record BeginOptions(
       String option = arguments.readKeyword("option");
       switch (option) {
         case "READONLY" -> readOnly = true;
+        case "SNAPSHOT" -> snapshot = new SnapshotReference(arguments.readText("snapshot name"), 0);
         case "IDEMPOTENCY" -> idempotencyKey = arguments.readKey();
         case "EX", "PX", "EXAT", "PXAT" -> lifetime = lifetime.parseOption(option, arguments);
         case "DIGEST" -> digest = arguments.readDigest();
@@ -70,18 +73,22 @@ public record BeginOptions(
       throw arguments.createError(
           "IDEMPOTENCY writes a record, so it cannot be combined with READONLY");
     }
+    if (snapshot != null && !readOnly) {
+      throw arguments.createError("SNAPSHOT needs READONLY");
+    }
     long age = readOnly ? 0 : inheritedAge > 0 ? inheritedAge : newAge;
     return new BeginOptions(
         new TxnOptions(
-            readOnly,
-            age,
-            lockTimeoutMs,
-            label,
-            idempotencyKey != null,
-            false,
-            timeoutMs,
-            lifetime.expiryTimestamp(),
-            traceId),
+                readOnly,
+                age,
+                lockTimeoutMs,
+                label,
+                idempotencyKey != null,
+                false,
+                timeoutMs,
+                lifetime.expiryTimestamp(),
+                traceId)
+            .withSnapshot(snapshot),
         idempotencyKey,
         lifetime,
         digest,

@@ -117,6 +117,9 @@ final class BatchWriter {
 
     @Override
     public void putSeparately(byte[] key, byte[] value) {
+      if (key[0] != StoreKeys.METADATA_PREFIX) {
+        filterAdder.addKey(key, 0, key.length, value.length);
+      }
       writtenBytes += key.length + value.length;
       target.putSeparately(key, value);
     }

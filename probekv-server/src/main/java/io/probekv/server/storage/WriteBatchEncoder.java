@@ -112,7 +112,8 @@ final class WriteBatchEncoder implements StoreWriter {
       separatePuts = new WriteBatch();
     }
     try {
-      separatePuts.put(metadataFamily, key, value);
+      separatePuts.put(
+          key[0] == StoreKeys.METADATA_PREFIX ? metadataFamily : dataFamily, key, value);
     } catch (RocksDBException e) {
       throw RocksDatabase.convertError(e);
     }

@@ -10,6 +10,7 @@ import io.probekv.core.shard.data.RetainedSnapshot;
 import io.probekv.core.shard.data.RetainedSnapshots;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.ValueTable;
+import io.probekv.core.snapshot.SnapshotLayers;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
@@ -113,7 +114,13 @@ class RetainedValuesTest {
   private static ShardData createData(Store store, RetainedSnapshots snapshots) {
     KeyLoader loader =
         new KeyLoader(store, new ValueTable(64 << 20), new SimpleMeterRegistry(), () -> 0);
-    return new ShardData(loader, loader.getStore(), 0, ExpiryCutoff.INITIAL, snapshots);
+    return new ShardData(
+        loader,
+        loader.getStore(),
+        0,
+        ExpiryCutoff.INITIAL,
+        snapshots,
+        new SnapshotLayers(store, store, 1, 0));
   }
 
   private static void writeBatch(StorageFixture fixture, StoreBatch batch) throws Exception {

@@ -15,6 +15,7 @@ import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.FeedSummary;
 import io.probekv.client.feed.Subscription;
 import io.probekv.protocol.Key;
+import io.probekv.sim.SeedRange;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.batch.Coverage;
 import io.probekv.sim.client.SimClusterClients;
@@ -42,6 +43,7 @@ public final class FeedLoad {
   private final FeedCursor startCursor;
   private final SimBackup backup;
   private final SlowScans scans;
+  private final @Nullable NamedSnapshotLoad snapshots;
   private final ReadTimestamps readTimestamps = new ReadTimestamps();
 
   private final class Reader {
@@ -100,6 +102,10 @@ public final class FeedLoad {
     startCursor = new FeedCursor(cluster.getMap().clusterId(), summary.startTimestamp());
     backup = new SimBackup(cluster, client, startCursor);
     scans = new SlowScans(simulator, client);
+    snapshots =
+        SeedRange.NAMED_SNAPSHOTS.containsSeed(simulator.getSeed())
+            ? new NamedSnapshotLoad(cluster, clients, client)
+            : null;
     int partitionCount = simulator.getRandom().nextInt(1, 4);
     for (int index = 0; index < partitionCount; index++) {
       readers.add(new Reader(FeedOptions.DEFAULT.withPartition(index, partitionCount)));
@@ -109,6 +115,9 @@ public final class FeedLoad {
   /** Checks what the consumers received, what a new one reads from the stores, and the backup. */
   public void checkFeed(SimLoad load, Attempt finalRead, Coverage coverage) {
     simulator.runUntil("the end of the slow scans", 60_000, scans::tryStop);
+    if (snapshots != null) {
+      snapshots.stopLoad();
+    }
     long endTimestamp = readTimestamp();
     Reader lateReader = new Reader(FeedOptions.DEFAULT);
     List<FeedCommit> commits = new ArrayList<>();
@@ -130,6 +139,9 @@ public final class FeedLoad {
     }
     coverage.addCount("commits in the feed", commits.size());
     scans.checkScans(commits, history.getKeySpace().getPrefix(), coverage);
+    if (snapshots != null) {
+      snapshots.checkSnapshots(commits, history.getKeySpace().getPrefix(), coverage);
+    }
     coverage.addCount(
         "restores to a time during the load",
         backup.checkRestores(commits, history.getKeySpace().getPrefix(), endTimestamp));

@@ -34,6 +34,12 @@ final class FaultSimulationTest {
         .flatMap(seed -> LongStream.of(seed, SeedRange.EARLY_RELEASE.getFirstSeed() + seed));
   }
 
+  static LongStream listSnapshotSeeds() {
+    long firstSeed = SeedRange.NAMED_SNAPSHOTS.getFirstSeed();
+    return LongStream.of(
+        firstSeed, firstSeed + 1, firstSeed + 8, firstSeed + 13, -firstSeed - 1, -firstSeed - 2);
+  }
+
   static LongStream listTimestampSeeds() {
     return LongStream.range(
         SeedRange.TIMESTAMPS.getFirstSeed(), SeedRange.TIMESTAMPS.getFirstSeed() + 16);
@@ -72,6 +78,7 @@ final class FaultSimulationTest {
   @MethodSource({
     "listBatchSeeds",
     "listFeedSeeds",
+    "listSnapshotSeeds",
     "listTimestampSeeds",
     "listAttemptSeeds",
     "listRepeatSeeds",

@@ -185,7 +185,7 @@ class ExpiringKeysTest {
                 });
     boolean[] isWritten = {false};
     store.write(
-        keys.takeCheckpoint(batch, cutoff, cutoff, shardTime, true), () -> isWritten[0] = true);
+        keys.takeCheckpoint(batch, cutoff, 0, cutoff, shardTime, true), () -> isWritten[0] = true);
     simulator.runUntil("the checkpoint", 1000, () -> isWritten[0]);
     keys.onCheckpointWritten();
     expectedValues.putAll(changes);

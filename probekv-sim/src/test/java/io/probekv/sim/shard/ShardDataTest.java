@@ -11,6 +11,7 @@ import io.probekv.core.shard.data.PinnedSnapshot;
 import io.probekv.core.shard.data.RetainedSnapshots;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.ValueTable;
+import io.probekv.core.snapshot.SnapshotLayers;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.SnapshotTooOldException;
 import io.probekv.core.storage.Store;
@@ -479,6 +480,7 @@ class ShardDataTest {
         loader.getStore(),
         openTimestamp,
         ExpiryCutoff.INITIAL,
-        new RetainedSnapshots(loader.getStore(), 1, "scan"));
+        new RetainedSnapshots(loader.getStore(), 1, "scan"),
+        new SnapshotLayers(loader.getStore(), loader.getStore(), 1, 0));
   }
 }

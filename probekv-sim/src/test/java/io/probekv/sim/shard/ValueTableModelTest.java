@@ -9,6 +9,7 @@ import io.probekv.core.shard.data.RetainedSnapshots;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.ValueTable;
 import io.probekv.core.shard.data.ValueView;
+import io.probekv.core.snapshot.SnapshotLayers;
 import io.probekv.core.storage.SnapshotTooOldException;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
@@ -83,7 +84,12 @@ final class ValueTableModelTest {
       openTimestamp = now;
       data =
           new ShardData(
-              loader, store, now, ExpiryCutoff.INITIAL, new RetainedSnapshots(store, 1, "scan"));
+              loader,
+              store,
+              now,
+              ExpiryCutoff.INITIAL,
+              new RetainedSnapshots(store, 1, "scan"),
+              new SnapshotLayers(store, store, 1, 0));
     }
 
     List<Key> listKeys() {

@@ -12,6 +12,7 @@ import io.probekv.core.replication.ReplicaListener;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
 import io.probekv.core.replication.host.ReplicaHost;
+import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.storage.Store;
@@ -132,8 +133,9 @@ public final class Placement implements ClusterView, ReplicaListener {
   }
 
   /** Opens the placement group's state machine, on loop 0. */
-  public StateMachine openGroup(Store store, ReplicatedLog log, PlacementSettings settings) {
-    return getServer().openGroup(store, log, settings);
+  public StateMachine openGroup(
+      Store store, ReplicatedLog log, PlacementSettings settings, HybridClock clock) {
+    return getServer().openGroup(store, log, settings, clock);
   }
 
   /**

@@ -9,6 +9,7 @@ import io.probekv.core.placement.map.MapRouter;
 import io.probekv.core.placement.map.ServerMap;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
+import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.storage.Store;
 import io.probekv.protocol.cluster.ClusterMap;
@@ -42,8 +43,9 @@ final class ServerPlacement {
     forwarder = new RequestForwarder(loop, router, activeVersion);
   }
 
-  StateMachine openGroup(Store store, ReplicatedLog log, PlacementSettings settings) {
-    group = new PlacementGroup(loop, store, log, settings, serverMap, activeVersion);
+  StateMachine openGroup(
+      Store store, ReplicatedLog log, PlacementSettings settings, HybridClock clock) {
+    group = new PlacementGroup(loop, store, log, settings, serverMap, activeVersion, clock);
     return group;
   }
 
@@ -124,6 +126,10 @@ final class ServerPlacement {
       leader.handleReport(from, report);
     } else if (message instanceof PlacementMessage.ForwardedRequest request) {
       leader.handleRequest(from, request);
+    } else if (message instanceof PlacementMessage.SnapshotReport report) {
+      leader.getSnapshots().handleReport(report);
+    } else if (message instanceof PlacementMessage.SnapshotLost lost) {
+      leader.getSnapshots().handleLoss(lost);
     } else if (message instanceof PlacementMessage.RunningRelease answer) {
       leader.handleRelease(from, answer);
     }

@@ -8,6 +8,7 @@ import io.probekv.core.placement.map.ServerMap;
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.ReplicatedLog;
 import io.probekv.core.replication.StateMachine;
+import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.Store;
@@ -19,6 +20,7 @@ import io.probekv.protocol.cluster.MapDelta;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.PlacementMessage.Downtime;
+import io.probekv.protocol.snapshot.SnapshotCatalog;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Since;
@@ -66,7 +68,8 @@ public final class PlacementGroup implements StateMachine {
       @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           List<Integer> skippedServerIds,
       @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
-          long survivingMapVersion) {
+          long survivingMapVersion,
+      @Since(ClusterVersions.THIRD) @Nullable SnapshotCatalog snapshots) {
     int getFreeServerId() {
       return computeIdAfter(skippedServerIds.stream(), nextServerId);
     }
@@ -76,13 +79,15 @@ public final class PlacementGroup implements StateMachine {
       int clusterVersion,
       MapDelta delta,
       int nextShardId,
-      @Since(value = ClusterVersions.SECOND, section = 3) int skippedServerIdCount) {}
+      @Since(value = ClusterVersions.SECOND, section = 3) int skippedServerIdCount,
+      @Since(ClusterVersions.THIRD) @Nullable SnapshotCatalog snapshots) {}
 
   private final Loop loop;
   private final ReplicatedLog log;
   private final PlacementSettings settings;
   private final ServerMap serverMap;
   private final ActiveVersion activeVersion;
+  private final HybridClock clock;
   private final ArrayDeque<MapDelta> recentDeltas = new ArrayDeque<>();
   private List<Downtime> downtimes = List.of();
   private State state;
@@ -96,7 +101,9 @@ public final class PlacementGroup implements StateMachine {
       ReplicatedLog log,
       PlacementSettings settings,
       ServerMap serverMap,
-      ActiveVersion activeVersion) {
+      ActiveVersion activeVersion,
+      HybridClock clock) {
+    this.clock = clock;
     this.loop = loop;
     this.log = log;
     this.settings = settings;
@@ -118,7 +125,8 @@ public final class PlacementGroup implements StateMachine {
             map.servers().size(),
             map.shards().size(),
             List.of(),
-            0));
+            0,
+            null));
   }
 
   static State readState(Store store) {
@@ -180,7 +188,8 @@ public final class PlacementGroup implements StateMachine {
             deletedServerIds,
             newest.listGroups(),
             listNewEpochs()),
-        Math.max(state.nextShardId(), getMaxShardId(newest) + 1) + SKIPPED_SHARD_ID_COUNT);
+        Math.max(state.nextShardId(), getMaxShardId(newest) + 1) + SKIPPED_SHARD_ID_COUNT,
+        null);
   }
 
   /** Returns the epochs if the state lacks one, and may therefore list a lost child. */
@@ -246,20 +255,46 @@ public final class PlacementGroup implements StateMachine {
       List<ShardInfo> groups,
       int reservedShardIdCount,
       Runnable onApplied) {
+    MapDelta delta = startProposal(servers, deletedServerIds, groups, onApplied);
+    proposeDelta(clusterVersion, delta, state.nextShardId() + reservedShardIdCount, null);
+  }
+
+  HybridClock getClock() {
+    return clock;
+  }
+
+  SnapshotCatalog getSnapshots() {
+    return Objects.requireNonNullElse(state.snapshots(), SnapshotCatalog.EMPTY);
+  }
+
+  void proposeSnapshots(List<SnapshotCatalog.Entry> entries, Runnable onApplied) {
+    MapDelta delta = startProposal(List.of(), List.of(), List.of(), onApplied);
+    proposeDelta(
+        getClusterVersion(),
+        delta,
+        state.nextShardId(),
+        new SnapshotCatalog(delta.version(), entries));
+  }
+
+  private MapDelta startProposal(
+      List<ServerInfo> servers,
+      List<Integer> deletedServerIds,
+      List<ShardInfo> groups,
+      Runnable onApplied) {
     if (!canPropose()) {
       throw new IllegalStateException(
           "the placement group cannot propose at version " + getMap().version());
     }
     onProposalApplied = onApplied;
-    MapDelta delta =
-        new MapDelta(getMap().version() + 1, servers, deletedServerIds, groups, listNewEpochs());
-    proposeDelta(clusterVersion, delta, state.nextShardId() + reservedShardIdCount);
+    return new MapDelta(getMap().version() + 1, servers, deletedServerIds, groups, listNewEpochs());
   }
 
-  private void proposeDelta(int clusterVersion, MapDelta delta, int nextShardId) {
+  private void proposeDelta(
+      int clusterVersion, MapDelta delta, int nextShardId, @Nullable SnapshotCatalog snapshots) {
     int skippedCount = recovery != null ? SKIPPED_SERVER_ID_COUNT : 0;
     log.propose(
-        COMMAND_CODEC.encode(new Command(clusterVersion, delta, nextShardId, skippedCount)));
+        COMMAND_CODEC.encode(
+            new Command(clusterVersion, delta, nextShardId, skippedCount, snapshots)));
   }
 
   @Override
@@ -330,7 +365,8 @@ public final class PlacementGroup implements StateMachine {
                 IntStream.range(firstSkippedId, firstSkippedId + skippedCount).boxed())
             .filter(id -> map.findServer(id) == null && !delta.deletedServerIds().contains(id))
             .toList(),
-        startsEpoch ? state.map().version() : state.survivingMapVersion());
+        startsEpoch ? state.map().version() : state.survivingMapVersion(),
+        command.snapshots() != null ? command.snapshots() : state.snapshots());
   }
 
   private static int computeIdAfter(Stream<Integer> serverIds, int minId) {

@@ -47,6 +47,7 @@ public final class PlacementLeader {
   private final LoadPlanner loadPlanner;
   private final SplitPlanner splitPlanner;
   private final UpgradeFinalizer finalizer;
+  private final SnapshotPlanner snapshots;
   private final PlanSchedule planSchedule;
   private final MapUpdateSender mapUpdates;
   private final Int2LongOpenHashMap answerMicrosByServer = new Int2LongOpenHashMap();
@@ -67,7 +68,12 @@ public final class PlacementLeader {
     planSchedule = new PlanSchedule(loop);
     splitPlanner = new SplitPlanner(loop, group, reports, actions);
     finalizer = new UpgradeFinalizer(loop, group);
+    snapshots = new SnapshotPlanner(loop, group);
     mapUpdates = new MapUpdateSender(loop, group);
+  }
+
+  public SnapshotPlanner getSnapshots() {
+    return snapshots;
   }
 
   public void handleRelease(int from, RunningRelease answer) {
@@ -135,6 +141,8 @@ public final class PlacementLeader {
       reply =
           new RequestedTransfers(loop.getServerId(), reports, actions)
               .requestTransfer(group.getMap(), transfer);
+    } else if (forwarded.request() instanceof ClusterRequest.SnapshotRequest request) {
+      reply = snapshots.handleRequest(request, retry);
     } else if (forwarded.request() instanceof ClusterRequest.FinalizeUpgrade upgrade) {
       reply = finalizer.finalizeVersion(forwarded.requestId(), upgrade.clusterVersion(), retry);
     }
@@ -204,6 +212,7 @@ public final class PlacementLeader {
   }
 
   public void tick() {
+    snapshots.tick();
     if (!group.canPropose()) {
       return;
     }

@@ -4,6 +4,7 @@ import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreView;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -38,15 +39,46 @@ interface EarlierValues {
     }
   }
 
-  /** Values that the store has under {@code keyPrefix}. */
-  record Stored(byte[] keyPrefix) implements EarlierValues {
+  /** Values that the store has in several {@code layers}, of which the first with a key counts. */
+  record Layered(List<EarlierValues> layers) implements EarlierValues {
+    @Override
+    public byte @Nullable [] findValue(StoreView view, byte[] storeKey) {
+      for (EarlierValues layer : layers) {
+        byte[] value = layer.findValue(view, storeKey);
+        if (value != null) {
+          return value;
+        }
+      }
+      return null;
+    }
+
+    @Override
+    public Window readWindow(StoreView view, KeyRange range, boolean isReverse, int keyCount) {
+      NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
+      KeyRange readRange = range;
+      for (EarlierValues layer : layers) {
+        Window window = layer.readWindow(view, readRange, isReverse, keyCount);
+        readRange = window.range();
+        values.headMap(readRange.start()).clear();
+        values.tailMap(readRange.end()).clear();
+        window.values().forEach(values::putIfAbsent);
+      }
+      return new Window(readRange, values);
+    }
+  }
+
+  /** Values that the store has under {@code keyPrefix}, in the given {@code partition}. */
+  record Stored(byte[] keyPrefix, int partition) implements EarlierValues {
     private static final int MAX_WINDOW_BYTES = 1 << 20;
 
     byte[] encodeKey(byte[] storeKey) {
-      return ByteBuffer.allocate(keyPrefix.length + storeKey.length)
-          .put(keyPrefix)
-          .put(storeKey)
-          .array();
+      byte[] key =
+          ByteBuffer.allocate(keyPrefix.length + storeKey.length)
+              .put(keyPrefix)
+              .put(storeKey)
+              .array();
+      key[keyPrefix.length] += (byte) partition;
+      return key;
     }
 
     @Override
@@ -64,6 +96,7 @@ interface EarlierValues {
           isReverse,
           (key, value) -> {
             byte[] storeKey = Arrays.copyOfRange(key, keyPrefix.length, key.length);
+            storeKey[0] -= (byte) partition;
             if (values.size() == keyCount || sizeBytes[0] >= MAX_WINDOW_BYTES) {
               readRange[0] =
                   isReverse ? range.withMinStart(values.firstKey()) : range.withMaxEnd(storeKey);

@@ -41,9 +41,11 @@ public final class PinnedSnapshot {
 
   private final StoreView view;
   private final EarlierValues earlierValues;
+  private final long timestamp;
   private final ExpiryCutoff cutoff;
 
-  PinnedSnapshot(StoreView view, EarlierValues earlierValues, ExpiryCutoff cutoff) {
+  PinnedSnapshot(StoreView view, EarlierValues earlierValues, long timestamp, ExpiryCutoff cutoff) {
+    this.timestamp = timestamp;
     this.view = view;
     this.earlierValues = earlierValues;
     this.cutoff = cutoff;
@@ -86,7 +88,9 @@ public final class PinnedSnapshot {
     return earlier.length == 0 ? null : earlier;
   }
 
-  private @Nullable ScanEntry createEntry(Key key, byte @Nullable [] stored) {
+  private @Nullable ScanEntry createEntry(Key key, byte @Nullable [] stamped) {
+    byte[] stored =
+        StoredValues.getStamp(stamped) < timestamp ? StoredValues.removeStamp(stamped) : null;
     byte[] value = StoredValues.decodeValue(cutoff.filterExpired(key, stored));
     return value == null
         ? null

@@ -139,6 +139,7 @@ public final class RetainedSnapshots {
         : new PinnedSnapshot(
             store.openView(),
             getValues(shardId, snapshot),
+            snapshot.timestamp(),
             Objects.requireNonNull(snapshot.cutoff()));
   }
 
@@ -367,6 +368,7 @@ public final class RetainedSnapshots {
   }
 
   private EarlierValues.Stored getValues(int ownerShardId, RetainedSnapshot snapshot) {
-    return new EarlierValues.Stored(getRange(ownerShardId, snapshot).start());
+    return new EarlierValues.Stored(
+        getRange(ownerShardId, snapshot).start(), StoreKeys.MAIN_PARTITION);
   }
 }

@@ -3,6 +3,9 @@ package io.probekv.core.shard.data;
 import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.core.expiry.ExpiryHistory;
 import io.probekv.core.expiry.ExpirySweeper;
+import io.probekv.core.snapshot.KeyChanges;
+import io.probekv.core.snapshot.Layer;
+import io.probekv.core.snapshot.SnapshotLayers;
 import io.probekv.core.storage.SnapshotTooOldException;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
@@ -25,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -66,6 +70,7 @@ public final class ShardData {
   private final StripeIndex stripeIndex = new StripeIndex();
   private final ExpiryHistory expiryHistory;
   private final RetainedSnapshots retainedSnapshots;
+  private final SnapshotLayers layers;
 
   /** Entries before this journal position belong to an earlier replica of the same slots. */
   private final long firstValidPosition;
@@ -85,7 +90,9 @@ public final class ShardData {
       Store store,
       long openTimestamp,
       ExpiryCutoff cutoff,
-      RetainedSnapshots retainedSnapshots) {
+      RetainedSnapshots retainedSnapshots,
+      SnapshotLayers layers) {
+    this.layers = layers;
     this.retainedSnapshots = retainedSnapshots;
     this.expiryHistory = new ExpiryHistory(cutoff);
     this.loader = loader;
@@ -103,6 +110,10 @@ public final class ShardData {
 
   public RetainedSnapshots getRetainedSnapshots() {
     return retainedSnapshots;
+  }
+
+  public SnapshotLayers getLayers() {
+    return layers;
   }
 
   /** Returns the newest value, even if it has expired. */
@@ -187,7 +198,7 @@ public final class ShardData {
   /** Caches what the store has for {@code key}, unless it is cached. */
   void cacheValue(Key key, byte @Nullable [] stored) {
     if (!isCached(key)) {
-      cache.loadValue(key, cache.getNewValue().setStored(stored));
+      cache.loadValue(key, cache.getNewValue().setStored(StoredValues.removeStamp(stored)));
     }
   }
 
@@ -275,8 +286,12 @@ public final class ShardData {
 
   public void addDelta(KeyView key, long delta, long commitTimestamp) {
     TableEntry entry = loadEntry(key);
+    recordWrite(
+        key,
+        entry,
+        commitTimestamp,
+        layers.isLate(commitTimestamp) ? stored -> StoredCounters.addDelta(stored, delta) : null);
     if (ValueFields.canAddInPlace(entry.getBytes(), entry.getValueField())) {
-      recordWrite(key, entry, commitTimestamp);
       cache.addInPlace(delta, commitTimestamp, dirty);
     } else {
       byte[] sum = StoredCounters.addDelta(entry.copyStored(), delta);
@@ -294,11 +309,14 @@ public final class ShardData {
             ? StripeValue.decodeValue(StoredValues.decodeValue(before))
                 .assignToEpoch(addition, lossEpoch)
             : addition;
-    byte[] stored =
-        StoredCounters.addStripes(
-            StoredCounters.addDelta(before, change.delta()),
-            change.stripeCount(),
-            EpochSums.from(change));
+    KeyChanges.Addition applyChange =
+        value ->
+            StoredCounters.addStripes(
+                StoredCounters.addDelta(value, change.delta()),
+                change.stripeCount(),
+                EpochSums.from(change));
+    byte[] stored = applyChange.apply(before);
+    recordWrite(key, entry, commitTimestamp, layers.isLate(commitTimestamp) ? applyChange : null);
     stripeIndex.recordValue(key, StoredCounters.getStripeCount(stored), commitTimestamp);
     replaceAsAdd(key, entry, stored, change.delta(), commitTimestamp);
   }
@@ -380,7 +398,21 @@ public final class ShardData {
             (key, stored) ->
                 earlierValues.put(
                     StoreKeys.encodeDataKey(key), stored == null ? EarlierValues.ABSENT : stored));
-    return new PinnedSnapshot(store.openView(), new EarlierValues.InMemory(earlierValues), cutoff);
+    return new PinnedSnapshot(
+        store.openView(), new EarlierValues.InMemory(earlierValues), timestamp, cutoff);
+  }
+
+  /** Pins a named snapshot. The store must already show every commit at or before it. */
+  public PinnedSnapshot pinLayer(Layer layer) {
+    List<EarlierValues> layerValues = new ArrayList<>();
+    for (int partition : layers.listPartitions(layer.timestamp())) {
+      layerValues.add(new EarlierValues.Stored(new byte[0], partition));
+    }
+    return new PinnedSnapshot(
+        store.openView(),
+        new EarlierValues.Layered(layerValues),
+        layer.timestamp(),
+        Objects.requireNonNullElse(layer.cutoff(), expiryHistory.getLatest()));
   }
 
   /** Returns whether finding the keys that changed after {@code timestamp} is expensive. */
@@ -497,7 +529,7 @@ public final class ShardData {
     }
     byte[] storeKey = StoreKeys.encodeDataKey(key);
     byte[] stored = store.mayContain(storeKey) ? loader.readBlocking(store, storeKey) : null;
-    return cache.loadValue(key, cache.getNewValue().setStored(stored));
+    return cache.loadValue(key, cache.getNewValue().setStored(StoredValues.removeStamp(stored)));
   }
 
   private TableEntry readEntry(KeyView key) {
@@ -509,7 +541,7 @@ public final class ShardData {
   private void replaceValue(
       KeyView key, NewValue value, long commitTimestamp, boolean keepsHistory) {
     TableEntry entry = findEntry(key);
-    recordWrite(key, entry, commitTimestamp);
+    recordWrite(key, entry, commitTimestamp, null);
     int undoReference =
         entry == null
             ? undoLog.appendUnknown(key, commitTimestamp)
@@ -520,14 +552,24 @@ public final class ShardData {
   /** Replaces the table's current {@code entry} with the result of an add. */
   private void replaceAsAdd(
       KeyView key, TableEntry entry, byte[] sum, long delta, long commitTimestamp) {
-    recordWrite(key, entry, commitTimestamp);
     int undoReference = undoLog.appendImage(entry, true, delta, commitTimestamp);
     cache.putValue(
         key, true, cache.getNewValue().setStored(sum), commitTimestamp, undoReference, dirty);
   }
 
-  /** Precedes a write of {@code key}, whose {@code entry} is null if it is not cached. */
-  private void recordWrite(KeyView key, @Nullable TableEntry entry, long commitTimestamp) {
+  /**
+   * Precedes a write of {@code key}, whose {@code entry} is null if it is not cached.
+   *
+   * @param lateAddition present for an add that {@link SnapshotLayers#isLate}
+   */
+  private void recordWrite(
+      KeyView key,
+      @Nullable TableEntry entry,
+      long commitTimestamp,
+      KeyChanges.@Nullable Addition lateAddition) {
+    if (layers.isRecording()) {
+      recordChange(key, entry, commitTimestamp, lateAddition);
+    }
     maxCommitTimestamp = Math.max(maxCommitTimestamp, commitTimestamp);
     if (!retainedSnapshots.isEmpty()) {
       boolean copiesValue =
@@ -535,6 +577,24 @@ public final class ShardData {
               && (dirty.contains(entry) || entry.getSizeBytes() <= MAX_COPIED_ENTRY_BYTES);
       retainedSnapshots.recordWrite(key.toKey(), copiesValue ? entry : null);
       dirty.addBytes(entry == null ? 0 : entry.getSizeBytes());
+    }
+  }
+
+  private void recordChange(
+      KeyView key,
+      @Nullable TableEntry entry,
+      long commitTimestamp,
+      KeyChanges.@Nullable Addition lateAddition) {
+    long previousTimestamp = entry == null ? 0 : entry.getMaxTimestamp();
+    boolean isNewKey = entry != null && entry.isMissing() && !dirty.contains(entry);
+    KeyChanges changes = layers.findChanges(commitTimestamp, previousTimestamp, isNewKey);
+    if (changes != null) {
+      byte[] replaced =
+          entry != null && dirty.contains(entry)
+              ? Objects.requireNonNullElse(entry.copyStored(), KeyChanges.MISSING)
+              : null;
+      changes.addChange(key.toKey(), commitTimestamp, previousTimestamp, replaced, lateAddition);
+      dirty.addBytes(key.getKeyLength() + (replaced == null ? 0 : replaced.length));
     }
   }
 }

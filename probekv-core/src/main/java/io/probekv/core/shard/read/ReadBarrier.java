@@ -172,6 +172,15 @@ public final class ReadBarrier {
     return writers;
   }
 
+  /**
+   * Waits until every commit at or before {@code timestamp} is applied, and appended to the log.
+   */
+  void awaitCommits(ShardMessage.Call call, long timestamp, Runnable continuation) {
+    context.clock.observeTimestamp(timestamp);
+    awaitMaxReadTimestamp(
+        call, timestamp, () -> awaitWriters(call, List.of(), timestamp, continuation));
+  }
+
   void awaitOutcomes(
       ShardMessage.Call call, ArrayDeque<ShardTransaction> writers, Runnable continuation) {
     awaitResolution(call, writers, Long.MAX_VALUE, continuation);

@@ -142,7 +142,7 @@ public final class ScanService implements LeaderComponent {
     if (retained != null) {
       pinAfterCheckpoint.run();
     } else if (!pin.isResumed()) {
-      awaitCommits(pin, pin.timestamp(), pinAfterCheckpoint);
+      barrier.awaitCommits(pin, pin.timestamp(), pinAfterCheckpoint);
     } else if (context.checkSlot(pin, pin.endSlot() - 1)) {
       context.replica.confirmLeadership(() -> rejectUnretainedSnapshot(pin));
     }
@@ -227,7 +227,7 @@ public final class ScanService implements LeaderComponent {
 
   /** Beyond a limit it completes {@code call} too, because the scan still has its pins. */
   private void retainSnapshot(ShardMessage.RetainSnapshot call) {
-    awaitCommits(
+    barrier.awaitCommits(
         call, Math.max(call.timestamp(), leadershipTimestamp), () -> loadKeysAndStart(call));
   }
 
@@ -501,14 +501,5 @@ public final class ScanService implements LeaderComponent {
     if (leasesBySnapshot.remove(id) != null) {
       context.log.appendCommand(new ShardCommand.DropSnapshot(id), CommandLog.NO_CALLBACK);
     }
-  }
-
-  /**
-   * Waits until every commit at or before {@code timestamp} is applied, and appended to the log.
-   */
-  private void awaitCommits(ShardMessage.Call call, long timestamp, Runnable continuation) {
-    context.clock.observeTimestamp(timestamp);
-    barrier.awaitMaxReadTimestamp(
-        call, timestamp, () -> barrier.awaitWriters(call, List.of(), timestamp, continuation));
   }
 }

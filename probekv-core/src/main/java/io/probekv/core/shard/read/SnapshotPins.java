@@ -6,6 +6,7 @@ import io.probekv.core.shard.data.PinnedSnapshot;
 import io.probekv.core.shard.environment.ReadBudget;
 import io.probekv.core.storage.Store;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.TxnId;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +40,7 @@ public final class SnapshotPins {
   /** Pages that are read at once. Each occupies a thread, and up to 2 MiB. */
   private static final int MAX_ACTIVE_READS = 4;
 
-  private record ReadResult(CoordinatorMessage.Response response, long sizeBytes) {}
+  record ReadResult(CoordinatorMessage.Response response, long sizeBytes) {}
 
   private record Pin(
       ShardMessage.PinSnapshot call,
@@ -67,6 +70,7 @@ public final class SnapshotPins {
   private final Map<TxnId, Owner> owners = new LinkedHashMap<>();
   private final Interval checkInterval = new Interval(CHECK_PERIOD_MS);
   private final ArrayDeque<Runnable> queuedReads = new ArrayDeque<>();
+  private final Set<CallId> unpinnedReads = new HashSet<>();
   private int activeReadCount;
   private int pinCount;
   private long pinnedBytes;
@@ -125,7 +129,18 @@ public final class SnapshotPins {
               "lost the scan's snapshot on server " + loop.getServerId()));
       return;
     }
-    queueRead(read, () -> collectPage(pin.snapshot(), read));
+    queueRead(
+        read,
+        () ->
+            describePage(
+                read,
+                pin.snapshot()
+                    .readPage(
+                        read.prefix(),
+                        read.bounds(),
+                        read.cursor(),
+                        read.endSlot(),
+                        read.limit())));
   }
 
   /**
@@ -139,7 +154,7 @@ public final class SnapshotPins {
     }
     for (Pin pin : owner.pinsByWaitId.values()) {
       if (coversRead(pin.call(), read)) {
-        queueRead(read, () -> collectValues(pin.snapshot(), read));
+        queueRead(read, () -> collectValues(pin.snapshot(), read, read.timestamp(), read.keys()));
         return true;
       }
     }
@@ -173,28 +188,74 @@ public final class SnapshotPins {
     if (owner.isReleased) {
       return;
     }
-    activeReadCount++;
     owner.activeReadCount++;
-    store.read(
+    runRead(
+        read,
         reader,
-        result -> {
-          activeReadCount--;
+        () -> {
           owner.activeReadCount--;
           owner.pendingWaitIds.remove(read.waitId());
           if (owner.isReleased) {
             closeIfIdle(owner);
-          } else if (readBudget.trySpend(result.sizeBytes(), result.sizeBytes())) {
-            // Otherwise the coordinator sends the call again, which keeps a long scan alive.
+          }
+          return !owner.isReleased;
+        });
+  }
+
+  /**
+   * Serves {@code read} from a snapshot that is pinned only meanwhile. Returns false if too many
+   * such reads wait.
+   *
+   * @param pinSnapshot returns null once it has answered the read itself
+   * @param reader runs off the loop
+   */
+  boolean tryQueueUnpinnedRead(
+      ShardMessage.Call read,
+      Supplier<@Nullable PinnedSnapshot> pinSnapshot,
+      Function<PinnedSnapshot, ReadResult> reader) {
+    CallId id = new CallId(read.txnId(), read.waitId());
+    if (unpinnedReads.size() >= MAX_PIN_COUNT) {
+      return unpinnedReads.contains(id);
+    }
+    if (unpinnedReads.add(id)) {
+      queuedReads.add(
+          () -> {
+            PinnedSnapshot snapshot = pinSnapshot.get();
+            if (snapshot == null) {
+              unpinnedReads.remove(id);
+              return;
+            }
+            runRead(
+                read,
+                () -> reader.apply(snapshot),
+                () -> {
+                  snapshot.close();
+                  return unpinnedReads.remove(id);
+                });
+          });
+      startQueuedReads();
+    }
+    return true;
+  }
+
+  /** {@code finishRead} returns whether {@code read} still needs its response. */
+  private void runRead(
+      ShardMessage.Call read, Supplier<ReadResult> reader, BooleanSupplier finishRead) {
+    activeReadCount++;
+    store.read(
+        reader,
+        result -> {
+          activeReadCount--;
+          // Without a budget the coordinator sends the call again, which keeps a long scan alive.
+          if (finishRead.getAsBoolean()
+              && readBudget.trySpend(result.sizeBytes(), result.sizeBytes())) {
             loop.send(read.txnId().serverId(), result.response());
           }
           startQueuedReads();
         });
   }
 
-  private static ReadResult collectPage(PinnedSnapshot snapshot, ShardMessage.ReadPage read) {
-    PinnedSnapshot.Page page =
-        snapshot.readPage(
-            read.prefix(), read.bounds(), read.cursor(), read.endSlot(), read.limit());
+  static ReadResult describePage(ShardMessage.Call read, PinnedSnapshot.Page page) {
     long pageBytes =
         page.entries().stream()
             .mapToLong(entry -> entry.key().getBytes().length + entry.value().length)
@@ -205,14 +266,15 @@ public final class SnapshotPins {
         pageBytes);
   }
 
-  private static ReadResult collectValues(PinnedSnapshot snapshot, ShardMessage.ReadSnapshot read) {
-    int keyCount = read.keys().size();
+  static ReadResult collectValues(
+      PinnedSnapshot snapshot, ShardMessage.Call read, long timestamp, List<Key> keys) {
+    int keyCount = keys.size();
     List<byte @Nullable []> values = new ArrayList<>(keyCount);
     byte[] kinds = new byte[keyCount];
     long[] ttlsMs = new long[keyCount];
     long valueBytes = 0;
     for (int i = 0; i < keyCount; i++) {
-      ScanEntry entry = snapshot.readEntry(read.keys().get(i));
+      ScanEntry entry = snapshot.readEntry(keys.get(i));
       values.add(entry == null ? null : entry.value());
       kinds[i] = (entry == null ? ValueKind.PLAIN : entry.kind()).toByte();
       ttlsMs[i] = entry == null ? 0 : entry.ttlMs();
@@ -226,7 +288,7 @@ public final class SnapshotPins {
     }
     return new ReadResult(
         new CoordinatorMessage.Completed(
-            read.txnId(), read.waitId(), read.timestamp(), values, kinds, ttlsMs),
+            read.txnId(), read.waitId(), timestamp, values, kinds, ttlsMs),
         valueBytes);
   }
 

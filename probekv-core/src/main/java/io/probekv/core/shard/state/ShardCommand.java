@@ -10,6 +10,7 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.WriteList;
 import io.probekv.protocol.peer.LogicalWrites;
 import io.probekv.protocol.peer.Vote;
+import io.probekv.protocol.snapshot.SnapshotCatalog;
 import io.probekv.protocol.stripe.StripedKey;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
@@ -246,6 +247,11 @@ public sealed interface ShardCommand {
   @Tag(40)
   @Since(ClusterVersions.SECOND)
   record ConfirmStripes(List<StripedKey> stripes) implements ShardCommand {}
+
+  /** Starts and drops named snapshots, unless the shard has a newer catalog. */
+  @Tag(60)
+  @Since(ClusterVersions.THIRD)
+  record SetSnapshotCatalog(SnapshotCatalog catalog) implements ShardCommand {}
 
   /** Reserved: release 1.1.0 logged it after an accepted loss. */
   record ServedSlots(long lossEpoch, int endSlot) {}

@@ -4,11 +4,13 @@ import io.probekv.core.expiry.ExpiringKeys;
 import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.core.expiry.ExpiryHistory;
 import io.probekv.core.expiry.ExpirySweeper;
+import io.probekv.core.expiry.PartitionTable;
 import io.probekv.core.feed.FeedLog;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.RetainedSnapshots;
 import io.probekv.core.shard.data.ShardData;
+import io.probekv.core.snapshot.SnapshotLayers;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
@@ -44,6 +46,7 @@ public final class ShardState {
   private final ShardClock shardClock;
   private final ShardData data;
   private final ExpiringKeys expiringKeys;
+  private final SnapshotLayers layers;
   private final IntSupplier getClusterVersion;
   private final WriteApplier applier;
   private final LoggedTransactions transactions;
@@ -86,6 +89,7 @@ public final class ShardState {
             () -> StoreKeys.getDataRange(firstSlot, endSlot),
             readMonotonicMicros,
             metadata.earliestExpiry());
+    layers = new SnapshotLayers(expiringKeys.getStore(), store, shardId, metadata.maxTimestamp());
     data =
         new ShardData(
             loader,
@@ -93,7 +97,8 @@ public final class ShardState {
             metadata.maxTimestamp(),
             metadata.cutoff(),
             new RetainedSnapshots(
-                expiringKeys.getStore(), shardId, ShardMetadata.DIRECTORY + "/scan"));
+                expiringKeys.getStore(), shardId, ShardMetadata.DIRECTORY + "/scan"),
+            layers);
     data.getStripeIndex().addKeys(metadata.stripedKeys());
     data.getStripeIndex().confirmStripes(metadata.confirmedStripes());
     applier = new WriteApplier(data, expiringKeys);
@@ -226,6 +231,7 @@ public final class ShardState {
       clockReading = Objects.requireNonNullElse(raise.clockReading(), clockReading);
     } else if (command instanceof ShardCommand.Expire expire) {
       observeLeaderClock(expire.cutoff().timestamp());
+      layers.recordCutoff(getCutoff(), expire.cutoff().timestamp());
       boolean raisesOffset = getCutoff().isOffsetFarBelow(expire.cutoff().timeOffset());
       data.getExpiryHistory()
           .addCutoff(
@@ -271,6 +277,8 @@ public final class ShardState {
     } else if (command instanceof ShardCommand.RenewSnapshotLease renewal) {
       data.getRetainedSnapshots().resetLeaseAge(renewal.id());
 
+    } else if (command instanceof ShardCommand.SetSnapshotCatalog setting) {
+      layers.applyCatalog(setting.catalog());
     } else if (command instanceof ShardCommand.DropSnapshot drop) {
       data.getRetainedSnapshots().dropSnapshot(drop.id());
     } else {
@@ -296,6 +304,8 @@ public final class ShardState {
             expiringKeys.getEarliestExpiry(),
             data.getStripeIndex().listKeys(split.splitSlot(), endSlot),
             data.getStripeIndex().listConfirmed(split.splitSlot(), endSlot));
+    double childShare = (double) (endSlot - split.splitSlot()) / (endSlot - firstSlot);
+    StoreBatch childLayers = layers.forkState(split.childShardId(), split.splitSlot(), childShare);
     endSlot = split.splitSlot();
     data.getStripeIndex().removeKeysFrom(endSlot);
     StoreBatch childPartitions = expiringKeys.forkState(split.childShardId());
@@ -307,6 +317,7 @@ public final class ShardState {
       childPartitions.writeTo(writer);
       childFeed.writeTo(writer);
       childSnapshots.writeTo(writer);
+      childLayers.writeTo(writer);
     };
   }
 
@@ -315,14 +326,31 @@ public final class ShardState {
     if (hasExpiringKeys()) {
       sweptTimestamp = timestamp;
       expiringKeys.sweepKeys(findSweptCutoff(timestamp), requestCheckpoint);
-      if (expiringKeys.canDropPartition(findDroppedCutoff())) {
+      if (canDropAny(expiringKeys.listExpiredPartitions(findDroppedCutoff()))) {
         requestCheckpoint.run();
       }
     }
   }
 
+  private boolean canDropAny(List<PartitionTable.Partition> expired) {
+    return expired.size() > Integer.bitCount(layers.computeKeptMask(expired));
+  }
+
+  /** Returns whether further checkpoints would move or delete values of named snapshots. */
+  public boolean hasSnapshotWork() {
+    return layers.needsCheckpoint()
+        || (layers.isRecording()
+            && layers.computeKeptMask(expiringKeys.listExpiredPartitions(findDroppedCutoff()))
+                != 0);
+  }
+
   /** Returns the cutoff at {@code timestamp}, or one that no new retained snapshot precedes. */
   private ExpiryCutoff findSweptCutoff(long timestamp) {
+    // A commit that a named snapshot has may yet replace a value that expired after the snapshot.
+    if (layers.isRecording()
+        && layers.isLate(transactions.computeResolvedTimestamp(maxTimestamp) + 1)) {
+      return ExpiryCutoff.INITIAL;
+    }
     long maxSweptTimestamp = maxTimestamp - ExpiryHistory.MIN_SPAN_MICROS;
     ExpiryCutoff cutoff =
         data.getExpiryHistory().findNearest(Math.min(timestamp, maxSweptTimestamp));
@@ -360,13 +388,20 @@ public final class ShardState {
     StoreBatch outcomes = transactions.takeCheckpoint();
     StoreBatch changes = feed.takeCheckpoint();
     ExpiryCutoff droppedCutoff = findDroppedCutoff();
-    if (expiringKeys.canDropPartition(droppedCutoff)) {
+    List<PartitionTable.Partition> expired = expiringKeys.listExpiredPartitions(droppedCutoff);
+    int keptMask = layers.computeKeptMask(expired);
+    if (canDropAny(expired)) {
       data.getExpiryHistory().recordDroppedValues(droppedCutoff);
     }
     StoreBatch keys =
         expiringKeys.takeCheckpoint(
-            data.takeCheckpoint(),
+            layers.takeCheckpoint(
+                data.takeCheckpoint(),
+                StoreKeys.getDataRange(firstSlot, endSlot),
+                expired,
+                expiringKeys.computePartitionMask()),
             droppedCutoff,
+            keptMask,
             getCutoff(),
             readShardTime(),
             getClusterVersion.getAsInt() >= ClusterVersions.THIRD);
@@ -381,6 +416,7 @@ public final class ShardState {
   public void onCheckpointWritten() {
     data.onCheckpointWritten();
     feed.onCheckpointWritten();
+    layers.onCheckpointWritten();
     expiringKeys.onCheckpointWritten();
   }
 
@@ -472,6 +508,7 @@ public final class ShardState {
 
   private void observeTimestamp(long timestamp) {
     maxTimestamp = Math.max(maxTimestamp, timestamp);
+    layers.observeTimestamp(timestamp);
     clock.observeTimestamp(timestamp);
   }
 }

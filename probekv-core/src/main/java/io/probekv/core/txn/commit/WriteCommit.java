@@ -385,7 +385,8 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
   private void reportCommit(long commitTimestamp) {
     context.links().observeShardClock(commitTimestamp);
     sendDecision(commitTimestamp);
-    transaction.end(OK);
+    transaction.end(
+        transaction.getOptions().reportsTimestamp() ? new Reply.Ok(commitTimestamp) : OK);
   }
 
   /** A single participant decides by itself, unless it has kept locks for another attempt. */

@@ -7,6 +7,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
+import io.probekv.protocol.snapshot.SnapshotReference;
 import io.probekv.protocol.wire.ClusterVersions;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashSet;
@@ -231,6 +232,10 @@ public abstract class Session implements ReplySink {
   }
 
   private @Nullable String checkOptions(TxnOptions options) {
+    String problem = options.snapshot() == null ? null : checkSnapshot(options, options.snapshot());
+    if (problem != null) {
+      return problem;
+    }
     if (options.expiryTimestamp() != 0
         && context.clusterVersion().getAsInt() < ClusterVersions.THIRD) {
       return "a record expiry needs cluster version 3; run 'probekv upgrade finalize'";
@@ -252,5 +257,14 @@ public abstract class Session implements ReplySink {
     return options.lockTimeoutMs() < 0
         ? "lockTimeoutMs " + options.lockTimeoutMs() + " is negative"
         : null;
+  }
+
+  private @Nullable String checkSnapshot(TxnOptions options, SnapshotReference snapshot) {
+    if (context.clusterVersion().getAsInt() < ClusterVersions.THIRD) {
+      return "named snapshots need cluster version 3; run 'probekv upgrade finalize'";
+    }
+    return options.readOnly()
+        ? SnapshotReference.checkName(snapshot.name())
+        : "only a read-only transaction can read a named snapshot";
   }
 }

@@ -15,8 +15,11 @@ import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.SnapshotMessage;
+import io.probekv.protocol.snapshot.SnapshotReference;
 import io.probekv.protocol.stripe.StripedKey;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -88,7 +91,7 @@ public final class ScanRead extends CoordinatorOperation {
       TxnRequest.@Nullable LongScan longScan) {
     super(transaction, requestId);
     this.scan = scan;
-    isLong = longScan != null;
+    isLong = longScan != null && transaction.getOptions().snapshot() == null;
     resumedTimestamp = longScan == null ? 0 : longScan.resumedTimestamp();
     leaseId = longScan == null ? 0 : longScan.leaseId();
     cursor = SlotCursor.removeLimit(scan.cursor());
@@ -99,12 +102,39 @@ public final class ScanRead extends CoordinatorOperation {
 
   @Override
   public void run() {
-    if (snapshot.hasTimestamp()) {
+    SnapshotReference named = transaction.getOptions().snapshot();
+    if (named != null) {
+      readNamedPage(named);
+    } else if (snapshot.hasTimestamp()) {
       timestamp = snapshot.shareTimestamp();
       continueScan();
     } else if (snapshot.claimChoice(this)) {
       startSnapshot();
     }
+  }
+
+  /** Every leader has a named snapshot, so a page needs neither a pin nor a lease. */
+  private void readNamedPage(SnapshotReference named) {
+    if (resumedTimestamp != 0 && !snapshot.hasTimestamp()) {
+      snapshot.setTimestamp(resumedTimestamp);
+    }
+    if (SnapshotLookup.deferUntilFound(this, scan.getFirstSlot())) {
+      return;
+    }
+    timestamp = snapshot.getTimestamp();
+    ShardInfo shard = context.router().getClusterMap().findShard(scan.getFirstSlot());
+    pageEndSlot = Math.min(scan.getEndSlot(), shard.endSlot());
+    sendCall(
+        new SnapshotMessage.ScanKeys(
+            shard.id(),
+            transaction.getTxnId(),
+            transaction.allocateWaitId(),
+            named.withTimestamp(timestamp),
+            scan.prefix(),
+            scan.bounds(),
+            getPosition(),
+            pageEndSlot,
+            scan.limit()));
   }
 
   private void startSnapshot() {
@@ -374,10 +404,6 @@ public final class ScanRead extends CoordinatorOperation {
 
   private void readPage(ScanState.Pin pin) {
     pageEndSlot = Math.min(scan.getEndSlot(), pin.endSlot());
-    byte[] position =
-        cursor.length > 0
-            ? cursor
-            : StoreKeys.encodeDataKey(scan.getFirstSlot(), scan.prefix().getBytes());
     sendCallToServer(
         pin.serverId(),
         new ShardMessage.ReadPage(
@@ -387,9 +413,15 @@ public final class ScanRead extends CoordinatorOperation {
             pin.waitId(),
             scan.prefix(),
             scan.bounds(),
-            position,
+            getPosition(),
             pageEndSlot,
             scan.limit()));
+  }
+
+  private byte[] getPosition() {
+    return cursor.length > 0
+        ? cursor
+        : StoreKeys.encodeDataKey(scan.getFirstSlot(), scan.prefix().getBytes());
   }
 
   private List<ShardRange> listShardRanges() {

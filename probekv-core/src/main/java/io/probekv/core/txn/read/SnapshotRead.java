@@ -10,6 +10,8 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.peer.SnapshotMessage;
+import io.probekv.protocol.snapshot.SnapshotReference;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -54,6 +56,10 @@ public final class SnapshotRead extends KeyRead {
   @Override
   public void run() {
     Snapshot snapshot = transaction.getSnapshot();
+    if (SnapshotLookup.deferUntilFound(
+        this, keys.isEmpty() ? SnapshotLookup.ANY_SLOT : keys.get(0).getSlot())) {
+      return;
+    }
     if (keys.isEmpty()) {
       onRoundCompleted();
     } else if (snapshot.hasTimestamp()) {
@@ -127,7 +133,16 @@ public final class SnapshotRead extends KeyRead {
     return sendCall(createRead(shardId, shardKeys));
   }
 
-  private ShardMessage.ReadSnapshot createRead(int shardId, List<Key> shardKeys) {
+  private ShardMessage.Call createRead(int shardId, List<Key> shardKeys) {
+    SnapshotReference named = transaction.getOptions().snapshot();
+    if (named != null) {
+      return new SnapshotMessage.ReadKeys(
+          shardId,
+          transaction.getTxnId(),
+          transaction.allocateWaitId(),
+          named.withTimestamp(timestamp),
+          shardKeys);
+    }
     return new ShardMessage.ReadSnapshot(
         shardId,
         transaction.getTxnId(),

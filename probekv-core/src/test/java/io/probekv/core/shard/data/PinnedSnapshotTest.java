@@ -60,6 +60,7 @@ final class PinnedSnapshotTest {
         new PinnedSnapshot(
             new CountingView(),
             new EarlierValues.InMemory(new TreeMap<>(Arrays::compareUnsigned)),
+            1,
             ExpiryCutoff.INITIAL);
     List<Key> keys = new ArrayList<>();
     byte[] cursor = StoreKeys.encodeDataKey(0, new byte[0]);

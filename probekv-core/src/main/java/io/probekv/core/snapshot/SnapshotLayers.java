@@ -1,0 +1,363 @@
+package io.probekv.core.snapshot;
+
+import io.probekv.core.expiry.ExpiryCutoff;
+import io.probekv.core.expiry.PartitionTable;
+import io.probekv.core.storage.KeyRange;
+import io.probekv.core.storage.Store;
+import io.probekv.core.storage.StoreBatch;
+import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.storage.StoreWriter;
+import io.probekv.core.storage.StoredValues;
+import io.probekv.protocol.snapshot.SnapshotCatalog;
+import io.probekv.protocol.wire.Codec;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's catalog of named snapshots, and its {@link Layer}s. */
+public final class SnapshotLayers {
+  private static final Codec<State> CODEC = Codec.of(State.class);
+
+  private record State(SnapshotCatalog catalog, List<Layer> layers) {}
+
+  /** The store's writer sets the results, and may repeat that while the disk is full. */
+  private static final class Checkpoint {
+    long deletedMask;
+    long[] addedBytes = new long[StoreKeys.ALL_PARTITION_COUNT];
+    @Nullable PartitionMover mover;
+    @Nullable PartitionMover nextMover;
+  }
+
+  private final Store store;
+  private final Store rawStore;
+  private final int shardId;
+  private SnapshotCatalog catalog = SnapshotCatalog.EMPTY;
+
+  /** In the order of their timestamps. */
+  private final List<Layer> layers = new ArrayList<>();
+
+  /** By first slot, the layers of the shards that have split off since the last checkpoint. */
+  private NavigableMap<Integer, List<Layer>> forkedLayers = new TreeMap<>();
+
+  private long maxTimestamp;
+
+  /** That of the newest kept layer before {@link #maxTimestamp}. */
+  private long passedTimestamp = StoredValues.NO_STAMP;
+
+  private long nextTimestamp = Long.MAX_VALUE;
+  private KeyChanges changes;
+  private boolean hasLateChange;
+  private long storedMask;
+  private boolean hasUnstoredState;
+  private @Nullable PartitionMover mover;
+
+  /** The partitions whose values have been moved, and that await their deletion. */
+  private long movedMask;
+
+  private @Nullable Checkpoint checkpoint;
+
+  /**
+   * @param store merges the expiry partitions of {@code rawStore}
+   * @param maxTimestamp the latest that the replica has applied
+   */
+  public SnapshotLayers(Store store, Store rawStore, int shardId, long maxTimestamp) {
+    this.store = store;
+    this.rawStore = rawStore;
+    this.shardId = shardId;
+    this.maxTimestamp = maxTimestamp;
+    byte[] bytes = store.get(encodeStateKey(shardId));
+    if (bytes != null) {
+      State state = CODEC.decode(bytes);
+      catalog = state.catalog();
+      layers.addAll(state.layers());
+    }
+    storedMask = computeMask(layers.stream());
+    updateTimestamps();
+    changes = new KeyChanges(passedTimestamp);
+  }
+
+  public SnapshotCatalog getCatalog() {
+    return catalog;
+  }
+
+  /** Lists the layers that are not dropped, oldest first. */
+  public List<Layer> listKeptLayers() {
+    return layers.stream().filter(layer -> !layer.isDropped()).toList();
+  }
+
+  public @Nullable Layer findKeptLayer(long timestamp) {
+    return listKeptLayers().stream()
+        .filter(layer -> layer.timestamp() == timestamp)
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Lists the partitions in which the snapshot at {@code timestamp} seeks a key, in that order. */
+  public List<Integer> listPartitions(long timestamp) {
+    return layers.stream()
+        .filter(layer -> layer.timestamp() >= timestamp)
+        .map(Layer::partition)
+        .toList();
+  }
+
+  public boolean isEmpty() {
+    return layers.isEmpty();
+  }
+
+  public int countFreePartitions() {
+    return StoreKeys.ALL_PARTITION_COUNT - StoreKeys.FIRST_LAYER_PARTITION - layers.size();
+  }
+
+  /** Returns the size of the layers that a snapshot reads. */
+  public long sumStoredBytes() {
+    return layers.stream().dropWhile(Layer::isDropped).mapToLong(Layer::storedBytes).sum();
+  }
+
+  /** Precedes the application of anything at {@code timestamp}. */
+  public void observeTimestamp(long timestamp) {
+    maxTimestamp = Math.max(maxTimestamp, timestamp);
+    if (timestamp > nextTimestamp) {
+      updateTimestamps();
+    }
+  }
+
+  /** Precedes the application of the cutoff at {@code timestamp}, which replaces {@code latest}. */
+  public void recordCutoff(ExpiryCutoff latest, long timestamp) {
+    for (int i = 0; i < layers.size(); i++) {
+      if (layers.get(i).cutoff() == null && layers.get(i).timestamp() < timestamp) {
+        layers.set(i, layers.get(i).withCutoff(latest));
+      }
+    }
+  }
+
+  /** Adopts {@code newCatalog} if it is newer. A snapshot whose timestamp has passed is lost. */
+  public void applyCatalog(SnapshotCatalog newCatalog) {
+    if (newCatalog.version() <= catalog.version()) {
+      return;
+    }
+    catalog = newCatalog;
+    hasUnstoredState = true;
+    List<Long> timestamps = catalog.listKeptTimestamps();
+    for (Layer layer : listKeptLayers()) {
+      if (!timestamps.contains(layer.timestamp())) {
+        dropLayer(layer.timestamp());
+      }
+    }
+    for (long timestamp : timestamps) {
+      if (timestamp >= maxTimestamp
+          && findKeptLayer(timestamp) == null
+          && countFreePartitions() > 0) {
+        long freeMask = ~computeMask(layers.stream()) & -1L << StoreKeys.FIRST_LAYER_PARTITION;
+        layers.add(new Layer(Long.numberOfTrailingZeros(freeMask), timestamp, false, null, 0));
+      }
+    }
+    layers.sort(Comparator.comparingLong(Layer::timestamp));
+    updateTimestamps();
+  }
+
+  /** Discards the snapshots at {@code timestamp} on this replica. */
+  public void dropLayer(long timestamp) {
+    layers.replaceAll(layer -> layer.timestamp() == timestamp ? layer.markDropped() : layer);
+    layers.removeIf(layer -> layer.isDropped() && layer.timestamp() >= maxTimestamp);
+    hasUnstoredState = true;
+    updateTimestamps();
+  }
+
+  /** Returns whether the replica has applied anything after some snapshot. */
+  public boolean isRecording() {
+    return passedTimestamp != StoredValues.NO_STAMP;
+  }
+
+  /** Returns whether the replica has passed a snapshot that has the writes at {@code timestamp}. */
+  public boolean isLate(long timestamp) {
+    return timestamp <= passedTimestamp;
+  }
+
+  /**
+   * Returns the changes to which a write at {@code timestamp} must be added, or null if it replaces
+   * nothing that a snapshot has.
+   *
+   * @param previousTimestamp at most that of the key's latest write
+   * @param isNewKey whether the key is known to be missing, as it was at the last checkpoint
+   */
+  public @Nullable KeyChanges findChanges(
+      long timestamp, long previousTimestamp, boolean isNewKey) {
+    boolean keepsDefaultStamp =
+        !isLate(previousTimestamp) || (isNewKey && changes.getDefaultStamp() == passedTimestamp);
+    hasLateChange |= isLate(timestamp);
+    return keepsDefaultStamp && !isLate(timestamp) ? null : changes;
+  }
+
+  /** Returns the stored state of a shard that takes the slots from {@code splitSlot} on. */
+  public StoreBatch forkState(int childShardId, int splitSlot, double childShare) {
+    List<Layer> childLayers =
+        layers.stream()
+            .map(layer -> layer.withStoredBytes((long) (childShare * layer.storedBytes())))
+            .toList();
+    layers.replaceAll(
+        layer -> layer.withStoredBytes((long) ((1 - childShare) * layer.storedBytes())));
+    forkedLayers.put(splitSlot, childLayers);
+    State state = new State(catalog, childLayers);
+    return writer -> writeState(writer, childShardId, state);
+  }
+
+  /** Returns whether a checkpoint would store a change of the catalog, or free a layer. */
+  public boolean needsCheckpoint() {
+    return hasUnstoredState || (!layers.isEmpty() && layers.stream().anyMatch(Layer::isDropped));
+  }
+
+  /** Returns the mask of the {@code expired} partitions that must outlast the next checkpoint. */
+  public int computeKeptMask(List<PartitionTable.Partition> expired) {
+    return (int) (computeVisibleMask(expired) & ~movedMask) & (1 << StoreKeys.PARTITION_COUNT) - 1;
+  }
+
+  /**
+   * Returns the batch that stamps the keys of {@code keyBatch}, and updates the layers.
+   *
+   * @param range the replica's keys
+   * @param expired the expiry partitions that await their deletion
+   * @param expiryMask all of the replica's expiry partitions
+   */
+  public StoreBatch takeCheckpoint(
+      StoreBatch keyBatch, KeyRange range, List<PartitionTable.Partition> expired, int expiryMask) {
+    KeyChanges taken = changes;
+    NavigableMap<Integer, List<Layer>> layersBySlot = forkedLayers;
+    changes = new KeyChanges(passedTimestamp);
+    forkedLayers = new TreeMap<>();
+    if (catalog.version() == 0) {
+      return keyBatch;
+    }
+    layersBySlot.put(0, List.copyOf(layers));
+    Checkpoint started = planCheckpoint(range, expired);
+    // The mover reads the last checkpoint, which must have all that the snapshots have.
+    if (hasLateChange || taken.getDefaultStamp() != passedTimestamp) {
+      started.mover = null;
+    }
+    hasLateChange = false;
+    checkpoint = started;
+    List<Layer> remaining =
+        layers.stream().filter(layer -> !hasPartition(started.deletedMask, layer)).toList();
+    State state = hasUnstoredState || !layers.isEmpty() ? new State(catalog, remaining) : null;
+    long previousMask = storedMask;
+    storedMask = computeMask(remaining.stream());
+    hasUnstoredState = false;
+    return writer -> {
+      started.addedBytes = new long[StoreKeys.ALL_PARTITION_COUNT];
+      NavigableMap<Integer, LayerWriter> writers = new TreeMap<>();
+      layersBySlot.forEach(
+          (slot, slotLayers) ->
+              writers.put(
+                  slot,
+                  new LayerWriter(
+                      store,
+                      writer,
+                      slotLayers,
+                      slot == 0 ? previousMask : 0,
+                      started.addedBytes)));
+      LayerWriter ownWriter = writers.firstEntry().getValue();
+      if (started.mover != null) {
+        started.nextMover = started.mover.runStep(store, rawStore, ownWriter, range, expiryMask);
+      }
+      keyBatch.writeTo(
+          new StampWriter(
+              writer,
+              taken.getDefaultStamp(),
+              taken.writeReplacedValues(
+                  store,
+                  slot -> writers.size() == 1 ? ownWriter : writers.floorEntry(slot).getValue())));
+      for (long mask = started.deletedMask; mask != 0; mask &= mask - 1) {
+        writer.deleteRange(StoreKeys.getPartitionRange(range, Long.numberOfTrailingZeros(mask)));
+      }
+      if (state != null) {
+        writeState(writer, shardId, state);
+      }
+    };
+  }
+
+  /** Chooses the layers to delete, and the partition whose values move. */
+  private Checkpoint planCheckpoint(KeyRange range, List<PartitionTable.Partition> expired) {
+    long unmovedMask = computeVisibleMask(expired) & ~movedMask;
+    movedMask = 0;
+    if (mover == null || (unmovedMask & 1L << mover.partition()) == 0) {
+      int partition = Long.numberOfTrailingZeros(unmovedMask);
+      long timestamp =
+          layers.stream()
+              .filter(layer -> layer.partition() == partition)
+              .mapToLong(Layer::timestamp)
+              .findAny()
+              .orElse(Long.MAX_VALUE);
+      mover = unmovedMask == 0 ? null : new PartitionMover(partition, timestamp, range.start());
+    }
+    Checkpoint planned = new Checkpoint();
+    planned.mover = mover;
+    planned.deletedMask = computeMask(layers.stream().filter(Layer::isDropped)) & ~unmovedMask;
+    return planned;
+  }
+
+  public void onCheckpointWritten() {
+    Checkpoint written = checkpoint;
+    if (written == null) {
+      return;
+    }
+    checkpoint = null;
+    layers.removeIf(layer -> hasPartition(written.deletedMask, layer));
+    layers.replaceAll(
+        layer ->
+            layer.withStoredBytes(layer.storedBytes() + written.addedBytes[layer.partition()]));
+    if (written.mover != null) {
+      mover = written.nextMover;
+      movedMask = mover == null ? 1L << written.mover.partition() : 0;
+    }
+  }
+
+  /** Returns the mask of the {@code expired} partitions and dropped layers that snapshots read. */
+  private long computeVisibleMask(List<PartitionTable.Partition> expired) {
+    if (layers.isEmpty()) {
+      return 0;
+    }
+    long mask = computeMask(layers.stream().dropWhile(Layer::isDropped).filter(Layer::isDropped));
+    for (PartitionTable.Partition partition : expired) {
+      for (Layer layer : listKeptLayers()) {
+        if (layer.timestamp() > partition.minStamp()
+            && layer.precedesExpiry(partition.maxExpiry())) {
+          mask |= 1L << partition.index();
+        }
+      }
+    }
+    return mask;
+  }
+
+  private void updateTimestamps() {
+    passedTimestamp = StoredValues.NO_STAMP;
+    nextTimestamp = Long.MAX_VALUE;
+    for (Layer layer : listKeptLayers()) {
+      if (layer.timestamp() < maxTimestamp) {
+        passedTimestamp = layer.timestamp();
+      } else {
+        nextTimestamp = Math.min(nextTimestamp, layer.timestamp());
+      }
+    }
+  }
+
+  private static boolean hasPartition(long mask, Layer layer) {
+    return (mask & 1L << layer.partition()) != 0;
+  }
+
+  private static long computeMask(Stream<Layer> maskedLayers) {
+    return maskedLayers.mapToLong(layer -> 1L << layer.partition()).sum();
+  }
+
+  private static void writeState(StoreWriter writer, int targetShardId, State state) {
+    if (state.catalog().version() != 0) {
+      writer.put(encodeStateKey(targetShardId), CODEC.encode(state));
+    }
+  }
+
+  private static byte[] encodeStateKey(int targetShardId) {
+    return StoreKeys.encodeMetadataKey(targetShardId, "shard/snapshots");
+  }
+}

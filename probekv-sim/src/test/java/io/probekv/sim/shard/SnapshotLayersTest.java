@@ -1,0 +1,367 @@
+package io.probekv.sim.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.probekv.core.expiry.ExpiryCutoff;
+import io.probekv.core.expiry.PartitionTable;
+import io.probekv.core.runtime.HybridClock;
+import io.probekv.core.shard.data.KeyLoader;
+import io.probekv.core.shard.data.PinnedSnapshot;
+import io.probekv.core.shard.data.ValueTable;
+import io.probekv.core.shard.state.ShardCommand;
+import io.probekv.core.shard.state.ShardState;
+import io.probekv.core.storage.Store;
+import io.probekv.core.storage.StoreBatch;
+import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.storage.StoreView;
+import io.probekv.protocol.Decimals;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.ScanBounds;
+import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteList;
+import io.probekv.protocol.snapshot.SnapshotCatalog;
+import io.probekv.protocol.wire.ClusterVersions;
+import io.probekv.sim.SimNetwork;
+import io.probekv.sim.Simulator;
+import io.probekv.sim.disk.SimDisk;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Compares one replica's named snapshots with a model, under late commits, expiry, evictions,
+ * deletions of snapshots, splits and restarts. The shard time equals the timestamps.
+ */
+class SnapshotLayersTest {
+  private static final long SECOND = 1_000_000;
+  private static final long MAX_DELAY_MICROS = 3 * SECOND;
+
+  private record Commit(long timestamp, Write write) {}
+
+  private final Simulator simulator = new Simulator(1);
+  private final Store store = openStore();
+  private final Map<Key, List<Commit>> commitsByKey = new TreeMap<>();
+  private final TreeSet<Long> cutoffTimestamps = new TreeSet<>(List.of(0L));
+  private final List<SnapshotCatalog.Entry> entries = new ArrayList<>();
+  private SplittableRandom random = new SplittableRandom(0);
+  private int shardId = 1;
+  private long now = 100 * SECOND;
+  private ShardState state = createState();
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void snapshotsEqualTheCommitsUpToTheirTimestamps(long seed) {
+    random = new SplittableRandom(seed);
+    for (int step = 0; step < 1200; step++) {
+      now += random.nextLong(1, SECOND);
+      for (int i = random.nextInt(30); i > 0; i--) {
+        commitWrite();
+      }
+      applyCutoff();
+      if (random.nextInt(12) == 0) {
+        changeCatalog();
+      }
+      if (random.nextInt(step / 100 % 2 == 0 ? 3 : 60) == 0) {
+        writeCheckpoint(writer -> {});
+      }
+      if (random.nextInt(400) == 0) {
+        splitShard();
+      } else if (random.nextInt(40) == 0) {
+        writeCheckpoint(writer -> {});
+        reopenState();
+      } else if (random.nextInt(40) == 0) {
+        checkSnapshots();
+      }
+    }
+    checkSnapshots();
+    entries.clear();
+    applyCatalog();
+    writeCheckpoint(writer -> {});
+    assertThat(countLayerValues()).isZero();
+  }
+
+  @Test
+  void newKeysAndRepeatedWritesStoreNothing() {
+    Key counter = Key.of("counter");
+    applyCommit(now, new Write.Add(counter, 1, Write.NO_FLOOR));
+    addSnapshot(now + 1);
+    for (int i = 0; i < 100; i++) {
+      now += SECOND;
+      applyCommit(now, new Write.Add(counter, 1, Write.NO_FLOOR));
+      applyCommit(now, new Write.Put(Key.of("row:" + i), new byte[100], 0));
+      writeCheckpoint(writer -> {});
+      if (i % 10 == 0) {
+        reopenState();
+      }
+    }
+    checkSnapshots();
+    assertThat(countLayerValues()).isEqualTo(1);
+  }
+
+  @Test
+  void aSnapshotKeepsOnlyThoseExpiredValuesThatItHas() {
+    for (int i = 0; i < 200; i++) {
+      now += SECOND;
+      applyCommit(now, new Write.Put(Key.of("record:" + i), new byte[1], 10_000));
+      applyCutoff();
+      if (i == 50) {
+        addSnapshot(now);
+      }
+      writeCheckpoint(writer -> {});
+    }
+    checkSnapshots();
+    assertThat(countLayerValues()).isEqualTo(10);
+    assertThat(PartitionTable.readFrom(store::get, shardId).partitions()).hasSizeLessThan(5);
+  }
+
+  @Test
+  void aCommitThatWasLongInDoubtReplacesAValueThatHasExpiredSince() {
+    Key key = Key.of("session");
+    applyCommit(now, new Write.Put(key, new byte[] {'1'}, 5000));
+    long commitTimestamp = now + SECOND;
+    Write write = new Write.Put(key, new byte[] {'2'}, 0);
+    ShardCommand.Prepare prepare = createPrepare(commitTimestamp, write, shardId, shardId + 1);
+    applyCommand(prepare);
+    addSnapshot(commitTimestamp + SECOND);
+    for (int i = 0; i < 60; i++) {
+      now += SECOND;
+      applyCutoff();
+      writeCheckpoint(writer -> {});
+    }
+    applyCommand(new ShardCommand.Outcome(prepare.txnId(), commitTimestamp));
+    commitsByKey.get(key).add(new Commit(commitTimestamp, write));
+    checkSnapshots();
+  }
+
+  private void commitWrite() {
+    int kind = random.nextInt(10);
+    Key key =
+        Key.of(
+            kind < 4
+                ? "counter:" + random.nextInt(8)
+                : "value:" + random.nextInt(kind < 8 ? 60 : 3000));
+    byte[] value = Decimals.formatLong(random.nextInt(1_000_000));
+    Write write;
+    if (kind < 4 && random.nextInt(8) > 0) {
+      write = new Write.Add(key, random.nextInt(1000), Write.NO_FLOOR);
+    } else if (random.nextInt(5) == 0) {
+      write = new Write.Delete(key);
+    } else {
+      write =
+          new Write.Put(
+              key, value, kind < 5 ? 0 : (long) (1000 * Math.pow(2, random.nextDouble(7))));
+    }
+    // Locks order everything but two adds.
+    long timestamp = now - (random.nextBoolean() ? 0 : random.nextLong(MAX_DELAY_MICROS));
+    for (Commit earlier : commitsByKey.getOrDefault(key, List.of())) {
+      if (!(write instanceof Write.Add && earlier.write() instanceof Write.Add)) {
+        timestamp = Math.max(timestamp, earlier.timestamp() + 1);
+      }
+    }
+    now = Math.max(now, timestamp);
+    if (hasKey(key)) {
+      applyCommit(timestamp, write);
+    }
+  }
+
+  private boolean hasKey(Key key) {
+    return key.getSlot() >= state.getFirstSlot() && key.getSlot() < state.getEndSlot();
+  }
+
+  private void applyCommit(long timestamp, Write write) {
+    commitsByKey
+        .computeIfAbsent(write.key(), unused -> new ArrayList<>())
+        .add(new Commit(timestamp, write));
+    applyCommand(createPrepare(timestamp, write, shardId));
+  }
+
+  private static ShardCommand.Prepare createPrepare(
+      long timestamp, Write write, int... participants) {
+    return new ShardCommand.Prepare(
+        new TxnId(1, 0, 1, timestamp),
+        0,
+        timestamp,
+        timestamp,
+        timestamp,
+        participants,
+        WriteList.copyOf(List.of(write)),
+        List.of(),
+        List.of(),
+        List.of(),
+        0);
+  }
+
+  private void applyCutoff() {
+    cutoffTimestamps.add(++now);
+    applyCommand(new ShardCommand.Expire(new ExpiryCutoff(now, now, List.of())));
+    state.sweepExpiredKeys(now - 10 * SECOND, () -> {});
+  }
+
+  private void applyCommand(ShardCommand command) {
+    state.applyCommand(command, 1, now);
+  }
+
+  private void changeCatalog() {
+    if (random.nextInt(8) < entries.size() - 1) {
+      entries.remove(random.nextInt(entries.size()));
+      applyCatalog();
+    } else {
+      addSnapshot(now + random.nextLong(random.nextBoolean() ? SECOND : 20 * SECOND));
+    }
+  }
+
+  private void addSnapshot(long timestamp) {
+    entries.add(
+        new SnapshotCatalog.Entry(
+            "at-" + timestamp, 0, timestamp, true, 1, SnapshotCatalog.Phase.PUBLISHED, ""));
+    applyCatalog();
+  }
+
+  private void applyCatalog() {
+    applyCommand(
+        new ShardCommand.SetSnapshotCatalog(new SnapshotCatalog(++now, List.copyOf(entries))));
+  }
+
+  /** Continues with either part. The parent drops a snapshot before the fork is stored. */
+  private void splitShard() {
+    int splitSlot = (state.getFirstSlot() + state.getEndSlot()) / 2;
+    StoreBatch child = state.applySplit(new ShardCommand.Split(splitSlot, shardId + 1));
+    boolean followsChild = random.nextBoolean();
+    if (followsChild) {
+      applyCommand(new ShardCommand.SetSnapshotCatalog(new SnapshotCatalog(++now, List.of())));
+    }
+    writeCheckpoint(followsChild ? child : writer -> {});
+    shardId += followsChild ? 1 : 0;
+    reopenState();
+  }
+
+  private void checkSnapshots() {
+    writeCheckpoint(writer -> {});
+    for (SnapshotCatalog.Entry entry : entries) {
+      if (entry.timestamp() < now - MAX_DELAY_MICROS) {
+        Map<Key, String> expected = computeValues(entry.timestamp());
+        PinnedSnapshot pinned =
+            state.getData().pinLayer(state.getData().getLayers().findKeptLayer(entry.timestamp()));
+        assertThat(scanValues(pinned))
+            .as("the scan of %s at %d", entry.name(), now)
+            .isEqualTo(expected);
+        commitsByKey.keySet().stream()
+            .filter(this::hasKey)
+            .forEach(
+                key ->
+                    assertThat(formatValue(pinned.readEntry(key)))
+                        .as("%s in %s", key, entry.name())
+                        .isEqualTo(expected.get(key)));
+        pinned.close();
+      }
+    }
+  }
+
+  private Map<Key, String> scanValues(PinnedSnapshot pinned) {
+    Map<Key, String> values = new TreeMap<>();
+    byte[] cursor = StoreKeys.encodeDataKey(state.getFirstSlot(), new byte[0]);
+    while (cursor != null) {
+      PinnedSnapshot.Page page =
+          pinned.readPage(
+              Key.of(""), ScanBounds.NONE, cursor, state.getEndSlot(), random.nextInt(1, 500));
+      page.entries()
+          .forEach(entry -> assertThat(values.put(entry.key(), formatValue(entry))).isNull());
+      cursor = page.nextCursor();
+    }
+    return values;
+  }
+
+  private static String formatValue(ScanEntry entry) {
+    return entry == null ? null : new String(entry.value(), StandardCharsets.UTF_8);
+  }
+
+  private Map<Key, String> computeValues(long timestamp) {
+    Map<Key, String> values = new TreeMap<>();
+    commitsByKey.forEach(
+        (key, commits) -> {
+          for (Commit commit : commits) {
+            if (commit.timestamp() > timestamp || !hasKey(key)) {
+              continue;
+            }
+            if (commit.write() instanceof Write.Add add) {
+              values.put(
+                  key, Long.toString(Long.parseLong(values.getOrDefault(key, "0")) + add.delta()));
+            } else if (commit.write() instanceof Write.Put put
+                && (put.ttlMs() == 0
+                    || commit.timestamp() + put.ttlMs() * 1000
+                        > cutoffTimestamps.floor(timestamp))) {
+              values.put(key, new String(put.value(), StandardCharsets.UTF_8));
+            } else {
+              values.remove(key);
+            }
+          }
+        });
+    return values;
+  }
+
+  private int countLayerValues() {
+    List<byte[]> keys = new ArrayList<>();
+    try (StoreView view = store.openView()) {
+      for (int i = StoreKeys.FIRST_LAYER_PARTITION; i < StoreKeys.ALL_PARTITION_COUNT; i++) {
+        view.scan(
+            StoreKeys.getPartitionRange(
+                StoreKeys.getDataRange(state.getFirstSlot(), state.getEndSlot()), i),
+            (key, value) -> keys.add(key));
+      }
+    }
+    return keys.size();
+  }
+
+  private void writeCheckpoint(StoreBatch forkedState) {
+    StoreBatch changes = state.takeCheckpoint();
+    writeBatch(
+        writer -> {
+          changes.writeTo(writer);
+          forkedState.writeTo(writer);
+        });
+    state.onCheckpointWritten();
+  }
+
+  private void writeBatch(StoreBatch batch) {
+    boolean[] isWritten = {false};
+    store.write(batch, () -> isWritten[0] = true);
+    simulator.runUntil("the checkpoint", 1000, () -> isWritten[0]);
+  }
+
+  private ShardState createState() {
+    writeBatch(ShardState.createInitialState(shardId, 0, Key.SLOT_COUNT));
+    return openState();
+  }
+
+  private void reopenState() {
+    state.getData().close();
+    state = openState();
+  }
+
+  private ShardState openState() {
+    ValueTable cache = new ValueTable(random.nextBoolean() ? 8 << 10 : 1 << 20);
+    return new ShardState(
+        shardId,
+        new KeyLoader(store, cache, new SimpleMeterRegistry(), () -> now),
+        new HybridClock(() -> now),
+        () -> now,
+        keyCount -> {},
+        () -> ClusterVersions.THIRD);
+  }
+
+  private Store openStore() {
+    SimDisk disk = new SimDisk(simulator);
+    disk.open(new SimNetwork(simulator).startProcess(1, 1));
+    return disk.getStore(0);
+  }
+}
