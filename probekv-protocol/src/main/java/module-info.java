@@ -6,6 +6,7 @@ module io.probekv.protocol {
   exports io.probekv.protocol;
   exports io.probekv.protocol.client;
   exports io.probekv.protocol.cluster;
+  exports io.probekv.protocol.control;
   exports io.probekv.protocol.feed;
   exports io.probekv.protocol.peer;
   exports io.probekv.protocol.retry;

@@ -8,7 +8,6 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.feed.FeedReply;
-import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.transport.ClientThreads;
 import io.probekv.transport.Connection;
 import java.util.Queue;
@@ -18,9 +17,11 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends feed requests over the connections of one client loop. */
+/** Sends requests for shards over the connections of one client loop. */
 final class LoopFeedTransport implements FeedTransport {
   private static final long RETRY_DELAY_MICROS = 50_000;
+
+  private record Call(int firstSlot, ClusterRequest request, Listener listener) {}
 
   private final ClientLoop loop;
   private final Queue<CompletableFuture<?>> pendingResults = new ConcurrentLinkedQueue<>();
@@ -33,6 +34,11 @@ final class LoopFeedTransport implements FeedTransport {
   @Override
   public ClusterMap getClusterMap() {
     return loop.getRoutingTable().getMap();
+  }
+
+  @Override
+  public long getEpochId() {
+    return loop.getRoutingTable().getKnownEpoch().getId();
   }
 
   @Override
@@ -73,20 +79,18 @@ final class LoopFeedTransport implements FeedTransport {
   }
 
   @Override
-  public void sendRequest(int firstSlot, FeedRequest request, Listener listener) {
-    sendRequest(new ClusterRequest.Feed(firstSlot, request), listener, true);
+  public void sendRequest(int firstSlot, ClusterRequest request, Listener listener) {
+    sendRequest(new Call(firstSlot, request, listener), true);
   }
 
-  private void sendRequest(ClusterRequest.Feed request, Listener listener, boolean followsAtOnce) {
-    Connection connection = loop.selectConnection(request.firstSlot());
+  private void sendRequest(Call call, boolean followsAtOnce) {
+    Connection connection = loop.selectConnection(call.firstSlot());
     if (connection == null) {
-      listener.onFailure(ClientThreads.CLIENT_CLOSED);
+      call.listener().onFailure(ClientThreads.CLIENT_CLOSED);
       return;
     }
     sendRequest(
-        connection,
-        request,
-        reply -> handleReply(request, listener, followsAtOnce, connection, reply));
+        connection, call.request(), reply -> handleReply(call, followsAtOnce, connection, reply));
   }
 
   @Override
@@ -106,15 +110,10 @@ final class LoopFeedTransport implements FeedTransport {
         });
   }
 
-  private void handleReply(
-      ClusterRequest.Feed request,
-      Listener listener,
-      boolean followsAtOnce,
-      Connection connection,
-      Reply reply) {
+  private void handleReply(Call call, boolean followsAtOnce, Connection connection, Reply reply) {
     FeedReply answer = reply instanceof ClusterReply.Feed feed ? feed.reply() : null;
-    if (answer instanceof FeedReply.Result result) {
-      listener.onResult(result, connection);
+    if (reply instanceof ClusterReply result && !(answer instanceof FeedReply.Redirect)) {
+      call.listener().onResult(result, connection);
       return;
     }
     Reply.Failure failure =
@@ -122,19 +121,19 @@ final class LoopFeedTransport implements FeedTransport {
             ? received
             : Reply.Failure.of(
                 ErrorCode.UNAVAILABLE,
-                "found no leader of the shard that starts at slot " + request.firstSlot());
+                "found no leader of the shard that starts at slot " + call.firstSlot());
     if (failure.code() != ErrorCode.OVERLOADED) {
-      loop.suspectCoordinator(request.firstSlot(), connection.getAddress());
+      loop.suspectCoordinator(call.firstSlot(), connection.getAddress());
     }
     if (answer instanceof FeedReply.Redirect redirect && redirect.leaderId() != 0) {
-      loop.getRoutingTable().recordLeader(request.firstSlot(), redirect.leaderId());
+      loop.getRoutingTable().recordLeader(call.firstSlot(), redirect.leaderId());
       if (followsAtOnce) {
-        sendRequest(request, listener, false);
+        sendRequest(call, false);
         return;
       }
     }
-    if (listener.onFailure(failure)) {
-      schedule(RETRY_DELAY_MICROS, () -> sendRequest(request, listener, true));
+    if (call.listener().onFailure(failure)) {
+      schedule(RETRY_DELAY_MICROS, () -> sendRequest(call, true));
     }
   }
 }

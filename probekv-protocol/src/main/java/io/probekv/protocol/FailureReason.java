@@ -23,6 +23,8 @@ public enum FailureReason {
   FOREIGN_TOKEN(30),
   /** A shard no longer has the backup's lease on the change feed. */
   FEED_LEASE_ENDED(7),
+  /** {@code UNAVAILABLE} from a standby, a fenced primary, or keys that are being restored. */
+  WRITES_DISABLED(21),
   /** A direct lock request has waited for its key, and must be repeated through the coordinator. */
   DIRECT_WAIT_ENDED(8),
   /** A snapshot already has the requested name. */

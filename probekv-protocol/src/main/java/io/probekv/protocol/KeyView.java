@@ -43,4 +43,9 @@ public interface KeyView {
     return Arrays.equals(
         getKeyBuffer(), keyOffset, keyOffset + getKeyLength(), buffer, offset, offset + length);
   }
+
+  default boolean hasPrefix(KeyView prefix) {
+    int length = prefix.getKeyLength();
+    return getKeyLength() >= length && prefix.hasKeyBytes(getKeyBuffer(), getKeyOffset(), length);
+  }
 }

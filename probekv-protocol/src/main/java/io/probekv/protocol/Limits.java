@@ -1,6 +1,8 @@
 package io.probekv.protocol;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Size limits that clients and servers both enforce. */
@@ -51,6 +53,20 @@ public final class Limits {
     return write instanceof Write.Put put
         ? checkWrite(put.key(), put.kind().isStriped(), put.value().length, put.ttlMs())
         : checkWrite(write.key(), write.asAddStripes() != null, 0, 0);
+  }
+
+  /** Likewise, for the first of {@code writes} that exceeds one. */
+  public static @Nullable String checkEachWrite(WriteList writes) {
+    String problem = null;
+    for (WriteCursor cursor = new WriteCursor().reset(writes); problem == null && cursor.next(); ) {
+      problem = checkWrite(cursor);
+    }
+    return problem;
+  }
+
+  /** Returns the first of {@code problems} that is not null, or null. */
+  public static @Nullable String findFirstProblem(@Nullable String... problems) {
+    return Arrays.stream(problems).filter(Objects::nonNull).findFirst().orElse(null);
   }
 
   /** Likewise, for the write at {@code cursor}. */

@@ -131,10 +131,11 @@ final class FeedFetcher {
     FeedTransport.Listener listener =
         new FeedTransport.Listener() {
           @Override
-          public void onResult(FeedReply.Result result, Connection connection) {
+          public void onResult(ClusterReply reply, Connection connection) {
             if (!equals(shard.request)) {
               return;
             }
+            FeedReply.Result result = (FeedReply.Result) ((ClusterReply.Feed) reply).reply();
             shard.request = null;
             if (!omitsPage) {
               boolean canStream = result.page() != null && result.page().encodedEntries() != null;
@@ -154,7 +155,10 @@ final class FeedFetcher {
           }
         };
     FeedPosition after = omitsPage ? FeedPosition.createAfter(Long.MAX_VALUE) : shard.position;
-    transport.sendRequest(shard.firstSlot, startRequest(shard, listener, after), listener);
+    transport.sendRequest(
+        shard.firstSlot,
+        new ClusterRequest.Feed(shard.firstSlot, startRequest(shard, listener, after)),
+        listener);
   }
 
   /** The stream replaces the pending reads of its shards. */

@@ -1,30 +1,33 @@
 package io.probekv.client.internal;
 
+import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.feed.FeedReply;
-import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.transport.Connection;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * What the feed classes use of one client loop. Other threads may call only {@link #createResult},
- * {@link #execute}, {@link #awaitResult} and {@link #getClusterMap}.
+ * What the classes that address shards use of one client loop. Other threads may call only {@link
+ * #createResult}, {@link #execute}, {@link #awaitResult} and {@link #getClusterMap}.
  */
 public interface FeedTransport {
   /** Receives the answer to one request, on the loop. */
   interface Listener {
     /** {@code connection} is that of the shard's leader. */
-    void onResult(FeedReply.Result result, Connection connection);
+    void onResult(ClusterReply reply, Connection connection);
 
     /** Returns whether to send the request again after a delay. */
     boolean onFailure(Reply.Failure failure);
   }
 
   ClusterMap getClusterMap();
+
+  /** Returns the latest cluster epoch from which the client has had a reply. */
+  long getEpochId();
 
   long getNowMicros();
 
@@ -45,7 +48,7 @@ public interface FeedTransport {
   <T> T awaitResult(Supplier<CompletableFuture<T>> operation, Runnable onInterrupt);
 
   /** Sends {@code request} to the leader of the shard that starts at {@code firstSlot}. */
-  void sendRequest(int firstSlot, FeedRequest request, Listener listener);
+  void sendRequest(int firstSlot, ClusterRequest request, Listener listener);
 
   /** Sends {@code request} once. {@code onReply} also gets its partial replies. */
   void sendRequest(Connection connection, Request request, Consumer<Reply> onReply);

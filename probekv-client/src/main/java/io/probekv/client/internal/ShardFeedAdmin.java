@@ -4,6 +4,9 @@ import io.probekv.client.ProbeKvException;
 import io.probekv.client.feed.FeedAdmin;
 import io.probekv.client.feed.FeedSummary;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.feed.FeedStatus;
 import java.time.Duration;
@@ -12,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The {@link FeedAdmin}, which sends each request to every shard. */
 public final class ShardFeedAdmin implements FeedAdmin {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
   private static final long POLL_INTERVAL_MICROS = 20_000;
   private static final long START_TIMEOUT_MICROS = 30_000_000;
 
@@ -19,6 +23,10 @@ public final class ShardFeedAdmin implements FeedAdmin {
 
   public ShardFeedAdmin(FeedTransport transport) {
     this.transport = transport;
+  }
+
+  FeedTransport getTransport() {
+    return transport;
   }
 
   @Override
@@ -53,7 +61,7 @@ public final class ShardFeedAdmin implements FeedAdmin {
 
   @Override
   public CompletableFuture<FeedSummary> fetchSummaryAsync() {
-    return ShardRound.sendToAllShards(transport, new FeedRequest.GetStatus())
+    return sendToAllShards(new FeedRequest.GetStatus())
         .thenApply(ShardFeedAdmin::summarizeStatuses);
   }
 
@@ -66,8 +74,19 @@ public final class ShardFeedAdmin implements FeedAdmin {
         .thenCompose(first -> awaitStart(first, transport.getNowMicros() + START_TIMEOUT_MICROS));
   }
 
+  private CompletableFuture<List<FeedStatus>> sendToAllShards(FeedRequest request) {
+    return new ShardRound<FeedStatus>(
+            transport,
+            reply -> ((FeedReply.Result) ((ClusterReply.Feed) reply).reply()).status(),
+            FeedStatus::endSlot)
+        .sendRequests(
+            ShardRound.listAllRanges(
+                transport.getClusterMap(), slot -> new ClusterRequest.Feed(slot, request)),
+            REQUEST_TIMEOUT);
+  }
+
   private CompletableFuture<FeedSummary> sendRequest(FeedRequest request) {
-    return ShardRound.sendToAllShards(transport, request).thenCompose(unused -> awaitStart());
+    return sendToAllShards(request).thenCompose(unused -> awaitStart());
   }
 
   private CompletableFuture<FeedSummary> awaitStart(FeedSummary summary, long deadlineMicros) {

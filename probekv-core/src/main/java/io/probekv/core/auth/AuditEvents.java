@@ -5,6 +5,8 @@ import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.control.ShardRequest;
+import io.probekv.protocol.control.StandbyRequest;
 import io.probekv.protocol.feed.FeedRequest;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ public final class AuditEvents {
 
   /** Returns whether {@code request} changes the cluster or ends another client's transaction. */
   public static boolean isAdministration(Request request) {
+    if (request instanceof ClusterRequest.ToShard toShard) {
+      return toShard.request().isAdministration();
+    }
     return request instanceof InspectRequest.Kill
         || (request instanceof ClusterRequest
             && Role.READ_WRITE.checkRequest(request) != null
@@ -33,6 +38,9 @@ public final class AuditEvents {
 
   /** Returns the event of an administrative request, such as {@code set_server_state}. */
   static String getName(Request request) {
+    if (request instanceof ClusterRequest.ToShard toShard) {
+      return toShard.request() instanceof StandbyRequest ? "configure_standby" : "set_write_mode";
+    }
     return request instanceof ClusterRequest.Feed
         ? "set_feed_retention"
         : request
@@ -58,6 +66,7 @@ public final class AuditEvents {
             || request instanceof ClusterRequest.FinalizeUpgrade
             || request instanceof ClusterRequest.TransferLeader
             || request instanceof ClusterRequest.SnapshotRequest
+            || request instanceof ClusterRequest.ToShard
             || request instanceof ClusterRequest.Feed;
     return isPublic ? request.toString() : request.getClass().getSimpleName();
   }
@@ -80,6 +89,11 @@ public final class AuditEvents {
         || (request instanceof ClusterRequest.Feed feed
             && feed.request() instanceof FeedRequest.Read)) {
       return new Activity(FEED_SUBSCRIPTION, "");
+    }
+    if (request instanceof ClusterRequest.ToShard toShard
+        && (toShard.request() instanceof ShardRequest.Load
+            || toShard.request() instanceof StandbyRequest.Stage)) {
+      return new Activity("bulk_load", "");
     }
     return request instanceof TxnRequest.RaiseTime
         ? new Activity("raise_time", request.toString())

@@ -161,6 +161,8 @@ public final class LogSummarizer {
       return raise.timestamp();
     } else if (command instanceof ShardCommand.CloseTimestamp close) {
       return close.timestamp();
+    } else if (command instanceof ShardCommand.SyncStandby sync) {
+      return sync.timestamp();
     } else if (command instanceof ShardCommand.Expire expire) {
       return expire.cutoff().timestamp();
     }

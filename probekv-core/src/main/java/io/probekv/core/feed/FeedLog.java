@@ -262,6 +262,11 @@ public final class FeedLog {
         retentionClock.getTimeMs());
   }
 
+  /** Starts the feed after {@code timestamp}, because earlier writes were not recorded. */
+  public void skipCommitsUpTo(long timestamp) {
+    startTimestamp = Math.max(startTimestamp, timestamp);
+  }
+
   public void recordAbort(TxnId txnId) {
     earlierPrepares.remove(txnId);
     logicalWritesByPrepare.remove(txnId);

@@ -36,7 +36,9 @@ final class ClusterRequestHandler {
       onReply.accept(
           new ClusterReply.CurrentMap(loop.getServerId(), placement.getRouter().getClusterMap()));
     } else if (request instanceof ClusterRequest.Feed feed) {
-      FeedDispatcher.dispatchRequest(loop, context, feed, onReply);
+      ShardDispatcher.dispatchRequest(loop, context, feed, onReply);
+    } else if (request instanceof ClusterRequest.ToShard toShard) {
+      ShardDispatcher.dispatchRequest(loop, context, toShard, onReply);
     } else if (request instanceof ClusterRequest.StreamFeed stream) {
       FeedStream.startStream(loop, context, stream, onReply);
     } else if (request instanceof ClusterRequest.TrustDisk) {

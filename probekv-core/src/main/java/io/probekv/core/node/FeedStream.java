@@ -59,7 +59,7 @@ final class FeedStream {
   }
 
   private void readPage(ClusterRequest.StreamFeed.ShardRead shard, FeedRequest.Read read) {
-    FeedDispatcher.dispatchRequest(
+    ShardDispatcher.dispatchRequest(
         loop,
         context,
         new ClusterRequest.Feed(shard.firstSlot(), read),

@@ -23,6 +23,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.WriteList;
 import io.probekv.protocol.cluster.ShardStats;
+import io.probekv.protocol.control.StandbyControl;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.List;
@@ -111,6 +112,11 @@ public final class Shard implements StateMachine {
   /** Returns the highest timestamp at which the applied entries let a client see this shard. */
   public long getMaxLoggedTimestamp() {
     return Math.max(state.getMaxTimestamp(), state.getMaxReadTimestamp());
+  }
+
+  /** Returns the applied state of the standby that this cluster is or was, or null. */
+  public @Nullable StandbyControl findStandby() {
+    return state.getControl().findStandby();
   }
 
   public boolean isLeader() {

@@ -26,7 +26,7 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
-import io.probekv.protocol.feed.FeedReply;
+import io.probekv.protocol.control.ShardRequest;
 import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
@@ -216,17 +216,36 @@ public final class ShardHost {
 
   /** Answers {@code request} once, possibly inside this call. */
   public void handleFeedRequest(int shardId, FeedRequest request, Consumer<Reply> onReply) {
-    Shard shard = useShard(shardId);
-    ShardLeader leader = shard == null ? null : shard.getLeader();
+    ShardLeader leader = useLeader(shardId);
     if (leader != null) {
       leader.getFeed().handleRequest(request, onReply);
     } else {
-      int leaderId = shard == null ? environment.router.getLeader(shardId) : shard.getLeaderId();
+      int leaderId = getLeaderId(shardId);
       if (request instanceof FeedRequest.Read read && leaderId != 0) {
         environment.loop.send(leaderId, new FeedMessage.ReportFeedReader(shardId, read.leaseId()));
       }
-      onReply.accept(new ClusterReply.Feed(new FeedReply.Redirect(leaderId)));
+      onReply.accept(ClusterReply.createRedirect(leaderId));
     }
+  }
+
+  /** Answers {@code request} once, possibly inside this call. */
+  public void handleControlRequest(int shardId, ShardRequest request, Consumer<Reply> onReply) {
+    ShardLeader leader = useLeader(shardId);
+    if (leader != null) {
+      leader.getControl().handleRequest(request, onReply);
+    } else {
+      onReply.accept(ClusterReply.createRedirect(getLeaderId(shardId)));
+    }
+  }
+
+  private @Nullable ShardLeader useLeader(int shardId) {
+    Shard shard = useShard(shardId);
+    return shard == null ? null : shard.getLeader();
+  }
+
+  private int getLeaderId(int shardId) {
+    Shard shard = shards.get(shardId);
+    return shard == null ? environment.router.getLeader(shardId) : shard.getLeaderId();
   }
 
   public void handleDetectorMessage(int senderId, DetectorMessage.ToShard message) {

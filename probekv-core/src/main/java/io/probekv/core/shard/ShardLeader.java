@@ -1,6 +1,7 @@
 package io.probekv.core.shard;
 
 import io.probekv.core.shard.commit.Participant;
+import io.probekv.core.shard.control.ControlService;
 import io.probekv.core.shard.drain.Splitter;
 import io.probekv.core.shard.drain.TransferDrain;
 import io.probekv.core.shard.environment.CommandLog;
@@ -36,6 +37,7 @@ final class ShardLeader {
   private final InDoubtResolver resolver;
   private final Splitter splitter;
   private final DirectLocker directLocker;
+  private final ControlService control;
 
   /** They tick in this order, and close in the reverse. */
   private final List<LeaderComponent> components;
@@ -54,7 +56,12 @@ final class ShardLeader {
     ScanService scans = new ScanService(context, barrier, historyReads, pins);
     resolver = new InDoubtResolver(context, participant);
     splitter = new Splitter(context, participant);
-    directLocker = new DirectLocker(context, locks, () -> drain != null || splitter.isSplitting());
+    control = new ControlService(context);
+    directLocker =
+        new DirectLocker(
+            context,
+            locks,
+            () -> drain != null || splitter.isSplitting() || context.writeGate.isRestricted());
     components =
         List.of(
             directLocker,
@@ -73,6 +80,7 @@ final class ShardLeader {
             scans,
             new NamedSnapshotService(context, barrier, pins),
             context.expiry,
+            control,
             context.feed);
     context.feed.setPrepareFinder(registry::findVotedPrepare);
     participant.restorePrepares();
@@ -88,6 +96,10 @@ final class ShardLeader {
 
   FeedService getFeed() {
     return context.feed;
+  }
+
+  ControlService getControl() {
+    return control;
   }
 
   Splitter getSplitter() {

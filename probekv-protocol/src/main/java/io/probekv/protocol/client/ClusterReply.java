@@ -4,6 +4,7 @@ import io.probekv.protocol.SnapshotInfo;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Inventory;
+import io.probekv.protocol.control.ShardResult;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
@@ -13,6 +14,11 @@ import java.util.List;
 
 /** The result of a {@link ClusterRequest}. Tags 32 to 63. */
 public sealed interface ClusterReply extends Reply {
+  /** Returns the answer of a server that does not lead a shard. {@code leaderId} may be 0. */
+  static Reply createRedirect(int leaderId) {
+    return new Feed(new FeedReply.Redirect(leaderId));
+  }
+
   /** Returns whether the request of {@code reply} will get another one. */
   static boolean isPartial(Reply reply) {
     return reply instanceof FeedPages push && !push.isLast();
@@ -68,6 +74,10 @@ public sealed interface ClusterReply extends Reply {
   /** The answer to a request about the change feed. */
   @Tag(48)
   record Feed(FeedReply reply) implements ClusterReply {}
+
+  @Tag(49)
+  @Since(ClusterVersions.THIRD)
+  record FromShard(ShardResult result) implements ClusterReply {}
 
   /** A push of a {@link ClusterRequest.StreamFeed}. */
   @Tag(50)

@@ -6,6 +6,7 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReleaseInfo;
 import io.probekv.protocol.cluster.Resumption;
 import io.probekv.protocol.cluster.ServerState;
+import io.probekv.protocol.control.ShardRequest;
 import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.snapshot.SnapshotCatalog;
 import io.probekv.protocol.snapshot.SnapshotReference;
@@ -107,6 +108,14 @@ public sealed interface ClusterRequest extends Request {
       return request instanceof FeedRequest.SetRetention;
     }
   }
+
+  /**
+   * Addresses the leader of the shard that starts at {@code firstSlot}. The reply is {@link
+   * ClusterReply.FromShard}, or a {@link ClusterReply.Feed} that redirects.
+   */
+  @Tag(49)
+  @Since(ClusterVersions.THIRD)
+  record ToShard(int firstSlot, ShardRequest request) implements ClusterRequest {}
 
   /**
    * Starts a stream: the server repeats each read from the end of its last page, and pushes the

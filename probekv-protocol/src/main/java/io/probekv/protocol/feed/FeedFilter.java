@@ -5,10 +5,7 @@ import io.probekv.protocol.KeyView;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Since;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,15 +24,12 @@ public record FeedFilter(
 
   /** Returns a message that names an invalid component, or null. */
   public @Nullable String findProblem() {
-    return Stream.of(
-            Limits.checkRange("partition count", partitionCount, 1, MAX_PARTITION_COUNT),
-            Limits.checkRange("partition index", partitionIndex, 0, partitionCount - 1),
-            Limits.checkRange("prefix count", 1 + otherPrefixes.size(), 1, MAX_PREFIX_COUNT),
-            Limits.checkKeys(List.of(prefix)),
-            Limits.checkKeys(otherPrefixes))
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(null);
+    return Limits.findFirstProblem(
+        Limits.checkRange("partition count", partitionCount, 1, MAX_PARTITION_COUNT),
+        Limits.checkRange("partition index", partitionIndex, 0, partitionCount - 1),
+        Limits.checkRange("prefix count", 1 + otherPrefixes.size(), 1, MAX_PREFIX_COUNT),
+        Limits.checkKeys(List.of(prefix)),
+        Limits.checkKeys(otherPrefixes));
   }
 
   public boolean matchesAllKeys() {
@@ -43,18 +37,10 @@ public record FeedFilter(
   }
 
   public boolean matchesKey(KeyView key) {
-    boolean isMatch = hasPrefix(key, prefix);
+    boolean isMatch = key.hasPrefix(prefix);
     for (int i = 0; i < otherPrefixes.size() && !isMatch; i++) {
-      isMatch = hasPrefix(key, otherPrefixes.get(i));
+      isMatch = key.hasPrefix(otherPrefixes.get(i));
     }
     return isMatch;
-  }
-
-  private static boolean hasPrefix(KeyView key, Key expected) {
-    int length = expected.getKeyLength();
-    int offset = key.getKeyOffset();
-    return key.getKeyLength() >= length
-        && Arrays.equals(
-            key.getKeyBuffer(), offset, offset + length, expected.getBytes(), 0, length);
   }
 }

@@ -76,7 +76,17 @@ public sealed interface CoordinatorMessage extends PeerMessage
 
   /** A call other than a prepare failed. */
   @Tag(83)
-  record Rejected(TxnId txnId, int waitId, ErrorCode code, String message) implements Response {}
+  record Rejected(
+      TxnId txnId,
+      int waitId,
+      ErrorCode code,
+      String message,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) int reasonId)
+      implements Response {
+    public Rejected(TxnId txnId, int waitId, ErrorCode code, String message) {
+      this(txnId, waitId, code, message, 0);
+    }
+  }
 
   /** Answers a snapshot read at {@code timestamp}; a lock confirmation has no values. */
   @Tag(84)

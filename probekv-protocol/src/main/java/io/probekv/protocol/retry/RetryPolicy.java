@@ -1,6 +1,7 @@
 package io.probekv.protocol.retry;
 
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.client.CommitWindow;
 import io.probekv.protocol.client.Reply;
 import java.util.random.RandomGenerator;
@@ -151,7 +152,8 @@ public final class RetryPolicy {
     age = age == 0 ? failure.age() : age;
     outcomeUnknown |= code == ErrorCode.OUTCOME_UNKNOWN;
     boolean retryable =
-        code == ErrorCode.OUTCOME_UNKNOWN ? settings.idempotent : code.isRetryable();
+        (code == ErrorCode.OUTCOME_UNKNOWN ? settings.idempotent : code.isRetryable())
+            && failure.reasonId() != FailureReason.WRITES_DISABLED.getId();
     long limitMs =
         settings.timeoutMs == 0
             ? settings.retryTimeoutMs

@@ -173,6 +173,11 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
       return;
     }
     ShardMessage.Prepare request = (ShardMessage.Prepare) call;
+    if (context.writeGate.refusesCall(request)) {
+      // The mode has changed while it waited for its locks.
+      failCall(transaction, request, context.writeGate.createRefusal());
+      return;
+    }
     List<Key> refusedKeys = builder.inspectWrites(transaction, request);
     if (!refusedKeys.isEmpty()) {
       fencer.withdrawPrepare(transaction, request, new Vote.Withdrawn(null, refusedKeys));
@@ -203,7 +208,9 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
     if (call instanceof ShardMessage.Prepare request) {
       fencer.refusePrepare(request, refusal);
     } else {
-      environment.rejectCall(call, refusal.code(), refusal.message());
+      environment.sendResponse(
+          new CoordinatorMessage.Rejected(
+              call.txnId(), call.waitId(), refusal.code(), refusal.message(), refusal.reasonId()));
     }
   }
 
@@ -246,6 +253,9 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
 
   private Vote.@Nullable Refused findRefusal(
       @Nullable ShardTransaction transaction, ShardMessage.LockingCall call) {
+    if (context.writeGate.refusesCall(call)) {
+      return context.writeGate.createRefusal();
+    }
     if (registry.isAbortedDependent(call.txnId())) {
       return Voter.DEPENDENCY_FAILED;
     }

@@ -14,6 +14,7 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.control.WriteMode;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.feed.FeedStatus;
@@ -58,7 +59,9 @@ public final class FeedService implements LeaderComponent {
   private static final int MAX_WAITING_REQUESTS = 4096;
   private static final Reply OVERLOADED =
       Reply.Failure.of(ErrorCode.OVERLOADED, "too many requests wait for the change feed");
-  static final Reply NO_LEADER = new ClusterReply.Feed(new FeedReply.Redirect(0));
+  private static final Reply STANDBY_REFUSAL =
+      Reply.Failure.of(ErrorCode.ERR, "a standby has no change feed until it is promoted");
+  private static final Reply NO_LEADER = ClusterReply.createRedirect(0);
 
   /** {@code commandCount} of this service's commands must be applied before the reply. */
   private record Waiter(
@@ -181,6 +184,12 @@ public final class FeedService implements LeaderComponent {
     readerDeadlineMs = environment.loop.getMonotonicMs() + READER_TIMEOUT_MS;
     if (waiters.size() + idleReads.size() == MAX_WAITING_REQUESTS) {
       onReply.accept(OVERLOADED);
+      return;
+    }
+    if (state.getControl().getMode().kind() == WriteMode.Kind.STANDBY
+        && (request instanceof FeedRequest.Read
+            || (request instanceof FeedRequest.SetLease setting && setting.isHeld()))) {
+      onReply.accept(STANDBY_REFUSAL);
       return;
     }
     if (request instanceof FeedRequest.SetRetention setting) {

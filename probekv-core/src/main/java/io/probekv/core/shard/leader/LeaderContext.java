@@ -29,6 +29,7 @@ public final class LeaderContext {
   public final CommandLog log;
   public final ExpiryService expiry;
   public final FeedService feed;
+  public final WriteGate writeGate;
   private final WriteCursor cursor = new WriteCursor();
   private int endSlot;
 
@@ -48,6 +49,7 @@ public final class LeaderContext {
             () -> createClockReading(environment, state));
     this.endSlot = state.getEndSlot();
     this.expiry = new ExpiryService(environment, state, log);
+    this.writeGate = new WriteGate(environment, state.getControl());
     this.feed = new FeedService(shardId, environment, state, log);
   }
 

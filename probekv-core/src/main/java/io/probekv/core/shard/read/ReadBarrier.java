@@ -120,7 +120,7 @@ public final class ReadBarrier {
           });
     }
     if (timestamp <= maxReadTimestamp && context.expiry.isAppliedUpTo(timestamp)) {
-      continuation.run();
+      context.writeGate.awaitWrites(call, timestamp, continuation, onRejected);
     } else if (logWaiters.size() < MAX_LOG_WAITERS) {
       logWaiters.add(() -> awaitMaxReadTimestamp(call, timestamp, continuation, onRejected));
     } else {
@@ -142,11 +142,16 @@ public final class ReadBarrier {
 
   /** Likewise for the writers that may have been acknowledged by now. */
   void awaitAcknowledgedWriters(ShardMessage.Call call, List<Key> keys, Runnable continuation) {
-    awaitResolution(
-        call,
-        listWriters(keys, Long.MAX_VALUE),
-        context.clock.getLatestTimestamp() + 1,
-        continuation);
+    long timestamp = context.clock.getLatestTimestamp() + 1;
+    if (context.writeGate.delaysRead(timestamp)) {
+      context.writeGate.awaitWrites(
+          call,
+          timestamp,
+          () -> awaitResolution(call, listWriters(keys, Long.MAX_VALUE), timestamp, continuation),
+          () -> {});
+    } else {
+      awaitResolution(call, listWriters(keys, Long.MAX_VALUE), timestamp, continuation);
+    }
   }
 
   /**

@@ -8,6 +8,9 @@ import io.probekv.core.shard.data.RetainedSnapshot;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.WriteList;
+import io.probekv.protocol.control.ChangeBatch;
+import io.probekv.protocol.control.StandbyControl;
+import io.probekv.protocol.control.WriteMode;
 import io.probekv.protocol.peer.LogicalWrites;
 import io.probekv.protocol.peer.Vote;
 import io.probekv.protocol.snapshot.SnapshotCatalog;
@@ -252,6 +255,29 @@ public sealed interface ShardCommand {
   @Tag(60)
   @Since(ClusterVersions.THIRD)
   record SetSnapshotCatalog(SnapshotCatalog catalog) implements ShardCommand {}
+
+  /** A command that {@link ControlState} applies. */
+  sealed interface Control extends ShardCommand {}
+
+  /** {@code timestamp} is a reading of the leader's clock. */
+  @Tag(50)
+  @Since(ClusterVersions.THIRD)
+  record SetWriteMode(WriteMode mode, @Fixed long timestamp) implements Control {}
+
+  @Tag(51)
+  @Since(ClusterVersions.THIRD)
+  record StageChanges(ChangeBatch changes) implements Control {}
+
+  /**
+   * Takes a later version of a standby's control.
+   *
+   * @param timestamp after every timestamp in {@code control}; the vote if that opens a round
+   * @param shardTime where the TTLs of a round that it commits start, as in a {@link Prepare}
+   */
+  @Tag(52)
+  @Since(ClusterVersions.THIRD)
+  record SyncStandby(StandbyControl control, @Fixed long timestamp, long shardTime)
+      implements Control {}
 
   /** Reserved: release 1.1.0 logged it after an accepted loss. */
   record ServedSlots(long lossEpoch, int endSlot) {}

@@ -15,10 +15,15 @@ import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.WriteCursor;
+import io.probekv.protocol.WriteList;
+import io.probekv.protocol.control.WriteMode;
 import io.probekv.protocol.feed.FeedStatus;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.wire.ClusterVersions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
@@ -51,6 +56,7 @@ public final class ShardState {
   private final WriteApplier applier;
   private final LoggedTransactions transactions;
   private final FeedLog feed;
+  private final ControlState control;
   private final int firstSlot;
   private int endSlot;
   private long maxReadTimestamp;
@@ -104,6 +110,7 @@ public final class ShardState {
     applier = new WriteApplier(data, expiringKeys);
     transactions = new LoggedTransactions(store, shardId, metadata);
     feed = new FeedLog(store, shardId, ShardMetadata.DIRECTORY + "/feed");
+    control = new ControlState(store, shardId);
     observeTimestamp(metadata.maxTimestamp());
   }
 
@@ -129,6 +136,10 @@ public final class ShardState {
 
   public FeedLog getFeed() {
     return feed;
+  }
+
+  public ControlState getControl() {
+    return control;
   }
 
   public LoggedTransactions getTransactions() {
@@ -207,10 +218,7 @@ public final class ShardState {
   public void applyCommand(ShardCommand command, long term, long receivedMicros) {
     if (command instanceof ShardCommand.Prepare prepare) {
       observeLeaderClock(prepare.timestamp());
-      if (prepare.shardTime() != ShardCommand.Prepare.NO_SHARD_TIME && !isLeading) {
-        recordLeaderTime(term, prepare.shardTime(), receivedMicros);
-        shardClock.resetToLeaderTime();
-      }
+      adoptWriteTime(term, prepare.shardTime(), receivedMicros);
       if (prepare.isCommit()) {
         commitWrites(prepare, prepare.timestamp());
       } else {
@@ -279,10 +287,57 @@ public final class ShardState {
 
     } else if (command instanceof ShardCommand.SetSnapshotCatalog setting) {
       layers.applyCatalog(setting.catalog());
+    } else if (command instanceof ShardCommand.Control change) {
+      applyControl(change, term, receivedMicros);
     } else if (command instanceof ShardCommand.DropSnapshot drop) {
       data.getRetainedSnapshots().dropSnapshot(drop.id());
     } else {
       transactions.forgetCommits((ShardCommand.Forget) command);
+    }
+  }
+
+  private void applyControl(ShardCommand.Control command, long term, long receivedMicros) {
+    if (command instanceof ShardCommand.SetWriteMode setting) {
+      observeLeaderClock(setting.timestamp());
+      control.setMode(setting.mode());
+    } else if (command instanceof ShardCommand.StageChanges stage) {
+      control.stageChanges(stage.changes());
+      if (!isLeading) {
+        loadWrittenKeys(stage.changes().writes(), () -> {});
+      }
+    } else if (command instanceof ShardCommand.SyncStandby sync) {
+      observeLeaderClock(sync.timestamp());
+      adoptWriteTime(term, sync.shardTime(), receivedMicros);
+      if (control.getMode().kind() == WriteMode.Kind.STANDBY) {
+        feed.skipCommitsUpTo(sync.timestamp());
+      }
+      long commitTimestamp = sync.control().rounds().commitTimestamp();
+      control.syncStandby(
+          sync,
+          write -> {
+            if (write.getSlot() >= firstSlot && write.getSlot() < endSlot) {
+              reportKeyWork(1);
+              applier.applyChange(write, sync.shardTime(), commitTimestamp, isLeading);
+            }
+          });
+    }
+  }
+
+  /** Caches the keys that a round will read to apply {@code writes}, and runs {@code onLoaded}. */
+  public void loadWrittenKeys(WriteList writes, Runnable onLoaded) {
+    List<Key> keys = new ArrayList<>(0);
+    for (WriteCursor write = new WriteCursor().reset(writes); write.next(); ) {
+      if ((isLeading || write.isAdd())
+          && write.getSlot() >= firstSlot
+          && write.getSlot() < endSlot
+          && !data.tryCache(write)) {
+        keys.add(write.toKey());
+      }
+    }
+    if (keys.isEmpty()) {
+      onLoaded.run();
+    } else {
+      data.loadKeys(keys, isComplete -> onLoaded.run());
     }
   }
 
@@ -310,12 +365,14 @@ public final class ShardState {
     data.getStripeIndex().removeKeysFrom(endSlot);
     StoreBatch childPartitions = expiringKeys.forkState(split.childShardId());
     StoreBatch childFeed = feed.forkState(split.childShardId());
+    StoreBatch childControl = control.forkState(split.childShardId());
     StoreBatch childSnapshots =
         data.getRetainedSnapshots().forkState(split.splitSlot(), split.childShardId());
     return writer -> {
       child.writeTo(writer, split.childShardId());
       childPartitions.writeTo(writer);
       childFeed.writeTo(writer);
+      childControl.writeTo(writer);
       childSnapshots.writeTo(writer);
       childLayers.writeTo(writer);
     };
@@ -387,6 +444,7 @@ public final class ShardState {
             transactions.listExemptStartTimestamps());
     StoreBatch outcomes = transactions.takeCheckpoint();
     StoreBatch changes = feed.takeCheckpoint();
+    StoreBatch controlChanges = control.takeCheckpoint();
     ExpiryCutoff droppedCutoff = findDroppedCutoff();
     List<PartitionTable.Partition> expired = expiringKeys.listExpiredPartitions(droppedCutoff);
     int keptMask = layers.computeKeptMask(expired);
@@ -409,6 +467,7 @@ public final class ShardState {
       metadata.writeTo(writer, shardId);
       outcomes.writeTo(writer);
       changes.writeTo(writer);
+      controlChanges.writeTo(writer);
       keys.writeTo(writer);
     };
   }
@@ -422,6 +481,22 @@ public final class ShardState {
 
   private ExpiryCutoff getCutoff() {
     return data.getExpiryHistory().getLatest();
+  }
+
+  /** A follower's clock must not be ahead of the time at which a write's TTL starts. */
+  private void adoptWriteTime(long term, long shardTime, long receivedMicros) {
+    if (shardTime != ShardCommand.Prepare.NO_SHARD_TIME && !isLeading) {
+      recordLeaderTime(term, shardTime, receivedMicros);
+      shardClock.resetToLeaderTime();
+    }
+  }
+
+  private void reportKeyWork(int keyCount) {
+    unreportedKeyCount += keyCount;
+    if (unreportedKeyCount >= MIN_REPORTED_KEY_COUNT) {
+      recordKeyWork.accept(unreportedKeyCount);
+      unreportedKeyCount = 0;
+    }
   }
 
   private void recordLeaderTime(long term, long loggedTime, long receivedMicros) {
@@ -455,11 +530,7 @@ public final class ShardState {
               + prepare.dependencies());
     }
     observeTimestamp(commitTimestamp);
-    unreportedKeyCount += prepare.writes().size();
-    if (unreportedKeyCount >= MIN_REPORTED_KEY_COUNT) {
-      recordKeyWork.accept(unreportedKeyCount);
-      unreportedKeyCount = 0;
-    }
+    reportKeyWork(prepare.writes().size());
     applier.applyWrites(prepare, commitTimestamp, isLeading);
     transactions.addCommit(prepare, commitTimestamp);
     long waitMs = computeTtlWaitMs(prepare, commitTimestamp);

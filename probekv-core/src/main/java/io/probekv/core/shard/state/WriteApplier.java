@@ -29,18 +29,7 @@ final class WriteApplier {
     int lossEpoch = Math.toIntExact(prepare.lossEpoch());
     writtenBytes += prepare.writes().getSizeBytes();
     for (cursor.reset(prepare.writes()); cursor.next(); ) {
-      if (cursor.isAdd() && (lossEpoch == 0 || !cursor.isStripe())) {
-        data.addDelta(cursor, cursor.getDelta(), commitTimestamp);
-      } else if (cursor.isPut()) {
-        long ttlMs = cursor.getTtlMs();
-        long expiry = ttlMs == 0 ? StoredValues.NO_EXPIRY : prepare.shardTime() + ttlMs * 1000;
-        recordExpiry(expiry);
-        data.applyPut(cursor, expiry, commitTimestamp, isLeading);
-      } else if (cursor.isDelete()) {
-        data.putValue(cursor, null, commitTimestamp, isLeading);
-      } else {
-        data.addStripes(toEpochSums(cursor.toWrite()), lossEpoch, commitTimestamp);
-      }
+      applyWrite(cursor, prepare.shardTime(), lossEpoch, commitTimestamp, isLeading);
     }
     for (int i = 0; i < prepare.replacements().size(); i++) {
       ShardCommand.Replacement replacement = prepare.replacements().get(i);
@@ -48,6 +37,35 @@ final class WriteApplier {
       byte[] stored =
           StoredValues.encodeValue(replacement.value(), replacement.expiry(), ValueKind.PLAIN);
       data.putValue(replacement.key(), stored, commitTimestamp, isLeading);
+    }
+  }
+
+  /** Applies a write of the primary's change feed on a standby. */
+  void applyChange(WriteCursor write, long shardTime, long commitTimestamp, boolean isLeading) {
+    writtenBytes += write.getSizeBytes();
+    if (write.isAdd() && data.readLatestExpiry(write) != StoredValues.NO_EXPIRY) {
+      // The feed shows an add to a key with a TTL only if the key had expired.
+      data.putValue(write, null, commitTimestamp, isLeading);
+    } else if (isLeading && !write.isAdd()) {
+      // Earlier snapshots stay readable only if the key is cached.
+      data.readLatestExpiry(write);
+    }
+    applyWrite(write, shardTime, 0, commitTimestamp, isLeading);
+  }
+
+  private void applyWrite(
+      WriteCursor write, long shardTime, int lossEpoch, long commitTimestamp, boolean isLeading) {
+    if (write.isAdd() && (lossEpoch == 0 || !write.isStripe())) {
+      data.addDelta(write, write.getDelta(), commitTimestamp);
+    } else if (write.isPut()) {
+      long ttlMs = write.getTtlMs();
+      long expiry = ttlMs == 0 ? StoredValues.NO_EXPIRY : shardTime + ttlMs * 1000;
+      recordExpiry(expiry);
+      data.applyPut(write, expiry, commitTimestamp, isLeading);
+    } else if (write.isDelete()) {
+      data.putValue(write, null, commitTimestamp, isLeading);
+    } else {
+      data.addStripes(toEpochSums(write.toWrite()), lossEpoch, commitTimestamp);
     }
   }
 

@@ -3,6 +3,7 @@ package io.probekv.core.txn.lifecycle;
 import io.probekv.core.txn.context.CoordinatorContext;
 import io.probekv.core.txn.state.ShardCall;
 import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.DetectorMessage;
@@ -77,7 +78,11 @@ public final class ResponseHandler {
     }
     if (response instanceof CoordinatorMessage.Rejected rejected
         && !call.getRequest().handlesRejection(rejected)) {
-      transaction.abort(rejected.code(), "shard " + call.getShardId() + " " + rejected.message());
+      transaction.abort(
+          transaction
+              .createFailure(
+                  rejected.code(), "shard " + call.getShardId() + " " + rejected.message())
+              .withReason(FailureReason.fromId(rejected.reasonId())));
     } else if (!transaction.hasEnded()) {
       call.getRequest().handleResponse(call, senderId, response);
     }

@@ -1,0 +1,160 @@
+package io.probekv.protocol.control;
+
+import io.probekv.protocol.wire.Fixed;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a standby cluster. The first shard decides it by compare-and-set, and the others log
+ * copies. See docs/standby.md.
+ *
+ * @param id also the owner of both clusters' write modes, and the id of the lease on the primary
+ * @param plan null in {@link Phase#CONNECTING}
+ */
+public record StandbyControl(
+    @Fixed long id,
+    long version,
+    Settings settings,
+    @Nullable Plan plan,
+    Progress progress,
+    Rounds rounds) {
+  public static final int MAX_PULLER_COUNT = 32;
+
+  /** The stages of a standby, in order. */
+  public enum Phase {
+    /** It takes a lease and a snapshot on the primary. */
+    CONNECTING,
+    /** It copies that snapshot. */
+    COPYING,
+    FOLLOWING,
+    /** It accepts writes, and has yet to fence the primary or to release the lease. */
+    PROMOTED,
+    /** It no longer contacts the primary. */
+    DETACHED
+  }
+
+  /** What the operator has asked for. */
+  public enum Goal {
+    FOLLOW,
+    /** Fence the primary, apply its last commits, and accept writes. */
+    PROMOTE,
+    /** Accept writes, and leave the primary as it is. */
+    PROMOTE_WITHOUT_FENCE
+  }
+
+  /** The operator's part. {@code source} lists addresses of the primary. */
+  public record Settings(String source, Goal goal) {}
+
+  /**
+   * What is fixed at the start.
+   *
+   * @param sourceEpochId the primary's cluster epoch; {@code ownEpochId} is the standby's
+   * @param snapshotTimestamp of the primary's snapshot that is copied
+   * @param pullerSlots for each partition, the first slot of the shard whose leader pulls it
+   */
+  public record Plan(
+      @Fixed long sourceClusterId,
+      long sourceEpochId,
+      long ownEpochId,
+      long snapshotTimestamp,
+      List<Integer> pullerSlots) {}
+
+  /**
+   * What the workers have achieved.
+   *
+   * @param copiedCounts for each partition, how many of its ranges are copied
+   * @param sourceOffsetMicros how far the primary's time is ahead of the standby's
+   * @param fenceTimestamp the primary has no commit after it; 0 unless it was fenced
+   */
+  public record Progress(
+      Phase phase, List<Integer> copiedCounts, long sourceOffsetMicros, long fenceTimestamp) {}
+
+  /**
+   * A round is one transaction of the standby, on all its shards, with all the primary's commits up
+   * to a timestamp.
+   *
+   * @param targetTimestamp that timestamp while round {@code lastNumber} is open, and otherwise 0
+   * @param committedNumber the last committed round, or 0
+   * @param appliedTimestamp the primary's timestamp of that round
+   * @param commitTimestamp the standby's timestamp of that round
+   */
+  public record Rounds(
+      long lastNumber,
+      long targetTimestamp,
+      long committedNumber,
+      long appliedTimestamp,
+      long commitTimestamp) {
+    public boolean isOpen() {
+      return targetTimestamp != 0;
+    }
+
+    public Rounds openNext(long timestamp) {
+      return new Rounds(
+          lastNumber + 1, timestamp, committedNumber, appliedTimestamp, commitTimestamp);
+    }
+
+    public Rounds commitAt(long timestamp) {
+      return new Rounds(lastNumber, 0, lastNumber, targetTimestamp, timestamp);
+    }
+
+    public Rounds abortOpen() {
+      return new Rounds(lastNumber, 0, committedNumber, appliedTimestamp, commitTimestamp);
+    }
+  }
+
+  public static StandbyControl createInitial(long id, long version, Settings settings) {
+    return new StandbyControl(
+        id,
+        version,
+        settings,
+        null,
+        new Progress(Phase.CONNECTING, List.of(), 0, 0),
+        new Rounds(0, 0, 0, 0, 0));
+  }
+
+  public Phase getPhase() {
+    return progress.phase();
+  }
+
+  public Plan getPlan() {
+    return Objects.requireNonNull(plan);
+  }
+
+  public boolean isPromoted() {
+    return getPhase().compareTo(Phase.PROMOTED) >= 0;
+  }
+
+  /** Returns whether the shards have only part of the primary's data. */
+  public boolean isCopying() {
+    return getPhase() != Phase.CONNECTING && !isPromoted() && rounds.committedNumber() == 0;
+  }
+
+  /** Returns the primary's timestamp after which the changes are not yet applied. */
+  public long getSourceTimestamp() {
+    return Math.max(rounds.appliedTimestamp(), plan == null ? 0 : plan.snapshotTimestamp());
+  }
+
+  /** Returns whether the primary is fenced, and every commit of it is applied. */
+  public boolean hasAllCommits() {
+    return progress.fenceTimestamp() != 0 && rounds.appliedTimestamp() >= progress.fenceTimestamp();
+  }
+
+  /** Returns how far the applied changes are behind at the standby's time {@code timestamp}. */
+  public long computeLagMicros(long timestamp) {
+    return plan == null || isPromoted()
+        ? 0
+        : Math.max(0, timestamp + progress.sourceOffsetMicros() - getSourceTimestamp());
+  }
+
+  /** Returns the next version. */
+  public StandbyControl withSettings(Settings value) {
+    return new StandbyControl(id, version + 1, value, plan, progress, rounds);
+  }
+
+  /** Returns the next version. */
+  public StandbyControl withProgress(
+      @Nullable Plan newPlan, Progress newProgress, Rounds newRounds) {
+    return new StandbyControl(id, version + 1, settings, newPlan, newProgress, newRounds);
+  }
+}

@@ -1,0 +1,53 @@
+package io.probekv.protocol.control;
+
+import io.probekv.protocol.Key;
+import io.probekv.protocol.wire.Fixed;
+
+/**
+ * Whether a shard accepts transactions that lock or write. The shard's log decides it, and the
+ * child of a split inherits it. Snapshot reads are not affected.
+ *
+ * @param ownerId the restore or standby that set it. An owner that has set {@link Kind#READ_WRITE}
+ *     can set no other kind, so its delayed requests have no effect.
+ * @param prefix the mode applies to the keys that start with it
+ * @param detail the owner's own description
+ */
+public record WriteMode(Kind kind, @Fixed long ownerId, Key prefix, String detail) {
+  /** Why writes are refused. */
+  public enum Kind {
+    READ_WRITE,
+    RESTORING,
+    STANDBY,
+    /** A standby has taken over from this cluster. */
+    FENCED
+  }
+
+  public static final WriteMode INITIAL = of(Kind.READ_WRITE, 0);
+  public static final int MAX_DETAIL_LENGTH = 4096;
+
+  /** Returns a mode for all keys. */
+  public static WriteMode of(Kind kind, long ownerId) {
+    return new WriteMode(kind, ownerId, Key.of(""), "");
+  }
+
+  public boolean isRestricted() {
+    return kind != Kind.READ_WRITE;
+  }
+
+  /** Returns whether {@code next} may replace this mode; see {@link ShardRequest.SetWriteMode}. */
+  public boolean allowsChange(WriteMode next, long replacedOwnerId) {
+    return isRestricted()
+        ? ownerId == next.ownerId || ownerId == replacedOwnerId
+        : ownerId != next.ownerId || !next.isRestricted();
+  }
+
+  /** Returns the state of the cluster, for messages. */
+  public String describeCluster() {
+    return switch (kind) {
+      case READ_WRITE -> "the cluster accepts writes";
+      case RESTORING -> "a restore is incomplete";
+      case STANDBY -> "the cluster is a standby";
+      case FENCED -> "the cluster was fenced by the promotion of its standby";
+    };
+  }
+}
