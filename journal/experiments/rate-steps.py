@@ -2,7 +2,7 @@
 """Runs one benchmark of rising rates on 12 cores, and prints each step's latency and CPU by thread.
 
 Usage: rate-steps.py RATES VARIANT...
-RATES is a list of thousands, such as 120,140. A VARIANT holds bench options, and -D options for all
+RATES is a list of thousands, such as 120,140. A VARIANT holds bench options, and -D or -X options for all
 JVMs. Each call runs the next variant, so that a driver which repeats one command compares them.
 """
 
@@ -16,30 +16,30 @@ import sys
 import tempfile
 from pathlib import Path
 
-RAMP_SECONDS = 18
+RAMP_SECONDS = 20
 STEP_SECONDS = 5
-Threads = dict[str, tuple[str, float, float]]
+Times = tuple[str, float, float, float]
+Threads = dict[str, Times]
 
 
 def read_threads(pids: list[str]) -> Threads:
-    """Returns each thread's name, and its user and system time in microseconds."""
+    """Returns each thread's name, and its user, system and run queue time in microseconds."""
     threads = {}
     for path in (path for pid in pids for path in glob.glob(f"/proc/{pid}/task/*/stat")):
         try:
             text = Path(path).read_text()
+            queued_nanos = int(Path(path).with_name("schedstat").read_text().split()[1])
         except OSError:
             continue
         fields = text[text.rindex(")") + 2 :].split()
         name = text[text.index("(") + 1 : text.rindex(")")]
-        threads[path] = (name, int(fields[11]) * 1e4, int(fields[12]) * 1e4)
+        threads[path] = (name, int(fields[11]) * 1e4, int(fields[12]) * 1e4, queued_nanos / 1e3)
     return threads
 
 
-def subtract_threads(after: Threads, before: Threads) -> list[tuple[str, float, float]]:
-    return [
-        (name, user - before.get(path, ("", 0, 0))[1], system - before.get(path, ("", 0, 0))[2])
-        for path, (name, user, system) in after.items()
-    ]
+def subtract_threads(after: Threads, before: Threads) -> list[Times]:
+    pairs = ((times, before.get(path, ("", 0, 0, 0))) for path, times in after.items())
+    return [(new[0], new[1] - old[1], new[2] - old[2], new[3] - old[3]) for new, old in pairs]
 
 
 def count_segments() -> int:
@@ -51,14 +51,14 @@ def count_segments() -> int:
 
 def format_step(
     rows: list[list[float]],
-    servers: list[tuple[str, float, float]],
-    client: list[tuple[str, float, float]],
+    servers: list[Times],
+    client: list[Times],
     segment_count: int,
 ) -> str:
     count = sum(row[0] for row in rows)
     loops = sorted((t for t in servers if t[0].startswith("loop-")), key=lambda t: -t[1] - t[2])
     groups: dict[str, float] = collections.defaultdict(float)
-    for name, user, system in client:
+    for name, user, system, _ in client:
         groups[re.sub(r"probekv-|[-\d]+$", "", name)[:6]] += (user + system) / count
     return (
         f"{count / len(rows) / 1e3:.0f}k p50 {statistics.median(row[1] for row in rows):.1f}"
@@ -66,7 +66,8 @@ def format_step(
         f" cpu {sum(t[1] + t[2] for t in servers) / count:.1f}"
         f" loops {sum(t[1] for t in loops) / count:.1f}+{sum(t[2] for t in loops) / count:.1f}"
         f" top6 {sum(t[1] for t in loops[:6]) / count:.1f}+{sum(t[2] for t in loops[:6]) / count:.1f}"
-        f" busy {','.join(f'{(t[1] + t[2]) / len(rows) / 1e4:.0f}' for t in loops[:12])}"
+        f" busy {','.join(f'{(t[1] + t[2]) / len(rows) / 1e4:.0f}' for t in loops[:12:2])}"
+        f" queued {sum(t[3] for t in loops[:6]) / 6 / len(rows) / 1e4:.0f}%"
         f" seg {segment_count / count:.2f} gen {sum(groups.values()):.0f}:"
         + ",".join(f"{name}{cost:.0f}" for name, cost in groups.items() if cost >= 1.5)
     )
@@ -80,14 +81,14 @@ def main() -> None:
     rates = [int(rate) * 1000 for rate in sys.argv[1].split(",")]
     if variant and variant[0][0].isdigit():
         rates = [int(rate) * 1000 for rate in variant.pop(0).split(",")]
-    steps = [f"0-{rates[0]}:{RAMP_SECONDS - 6}", f"{rates[0]}:6"]
+    steps = [f"0-{rates[0]}:{RAMP_SECONDS - 4}", f"{rates[0]}:4"]
     steps += [f"{rate}:{STEP_SECONDS}" for rate in rates]
     print("##", *variant)
     with tempfile.TemporaryDirectory() as directory:
         command = ["taskset", "-c", "16-31", "bin/probekv", "bench", "--cpus=0-11", "--heap-mb=2048"]
         command += [f"--dir={directory}/cluster", "--warmup-seconds=0", "--rate=" + ",".join(steps)]
-        command += [option for option in variant if not option.startswith("-D")]
-        java_options = " ".join(option for option in variant if option.startswith("-D"))
+        command += [option for option in variant if not option.startswith(("-D", "-X"))]
+        java_options = " ".join(option for option in variant if option.startswith(("-D", "-X")))
         bench = subprocess.Popen(
             command,
             env={**os.environ, "PROBEKV_JAVA_OPTS": java_options},

@@ -3,6 +3,7 @@ package io.probekv.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.concurrent.FastThreadLocal;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.WireReader;
@@ -11,7 +12,8 @@ import java.util.List;
 
 /**
  * Splits a stream into frames, each a 4-byte length and that many bytes, and emits one {@link
- * WireReader} per frame. A reader owns its bytes, so it may be kept or passed to another thread.
+ * WireReader} per frame. Until {@link #reuseBuffer}, a reader owns its bytes, so it may be kept or
+ * passed to another thread.
  */
 public final class FrameDecoder extends ByteToMessageDecoder {
   /**
@@ -22,11 +24,20 @@ public final class FrameDecoder extends ByteToMessageDecoder {
 
   private static final int NO_FRAME = -1;
 
+  private static final FastThreadLocal<byte[]> REUSED_BUFFER =
+      new FastThreadLocal<>() {
+        @Override
+        protected byte[] initialValue() {
+          return new byte[2 * MIN_CHUNK_BYTES];
+        }
+      };
+
   private final List<byte[]> chunks = new ArrayList<>(0);
   private int missingBytes = NO_FRAME;
   private int frameBytes;
   private int maxFrameBytes;
   private boolean failed;
+  private boolean reusesBuffer;
 
   /**
    * The first frame is limited to {@code maxFirstFrameBytes}, and the others to {@link
@@ -34,6 +45,14 @@ public final class FrameDecoder extends ByteToMessageDecoder {
    */
   public FrameDecoder(int maxFirstFrameBytes) {
     this.maxFrameBytes = maxFirstFrameBytes;
+  }
+
+  /**
+   * Puts later frames into one buffer of the thread, which stays in the CPU's cache. The next
+   * handler must then finish with each frame before it returns.
+   */
+  public void reuseBuffer() {
+    reusesBuffer = true;
   }
 
   @Override
@@ -48,7 +67,7 @@ public final class FrameDecoder extends ByteToMessageDecoder {
       readLength(input);
     }
     if (input.readableBytes() >= missingBytes) {
-      output.add(new WireReader(finishFrame(input)));
+      output.add(new WireReader(finishFrame(input), 0, frameBytes));
     } else if (input.readableBytes() >= MIN_CHUNK_BYTES) {
       byte[] chunk = new byte[input.readableBytes()];
       input.readBytes(chunk);
@@ -70,7 +89,10 @@ public final class FrameDecoder extends ByteToMessageDecoder {
   }
 
   private byte[] finishFrame(ByteBuf input) {
-    byte[] frame = new byte[frameBytes];
+    byte[] frame =
+        reusesBuffer && frameBytes <= REUSED_BUFFER.get().length
+            ? REUSED_BUFFER.get()
+            : new byte[frameBytes];
     int offset = 0;
     for (byte[] chunk : chunks) {
       System.arraycopy(chunk, 0, frame, offset, chunk.length);

@@ -125,8 +125,20 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
   @Override
   public void writeRequest(long requestId, Request request) {
     encodeRequest(Objects.requireNonNull(writer).beginMessage(), requestId, request);
-    // A transaction holds its locks while it takes the next.
-    flusher.recordRequest(request instanceof TxnRequest.TryLock);
+    flusher.recordRequest(classifyRequest(request));
+  }
+
+  private static RequestFlusher.Kind classifyRequest(Request request) {
+    if (request instanceof TxnRequest.TryLock) {
+      // A transaction holds its locks while it takes the next.
+      return RequestFlusher.Kind.IMMEDIATE;
+    }
+    boolean isFirst =
+        (request instanceof TxnRequest.Read read && read.begin() != null)
+            || (request instanceof TxnRequest.Commit commit && commit.begin() != null)
+            || request instanceof TxnRequest.Execute
+            || request instanceof TxnRequest.Get;
+    return isFirst ? RequestFlusher.Kind.FIRST : RequestFlusher.Kind.LATER;
   }
 
   @Override
@@ -207,7 +219,9 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    context.pipeline().addFirst(new FrameDecoder(Handshake.MAX_FRAME_BYTES));
+    FrameDecoder decoder = new FrameDecoder(Handshake.MAX_FRAME_BYTES);
+    decoder.reuseBuffer();
+    context.pipeline().addFirst(decoder);
     if (sslHandler != null) {
       context.pipeline().addFirst(sslHandler);
     }
@@ -232,6 +246,7 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
       if (reply instanceof TxnReply.Pong pong) {
         flusher.setGapMs(pong.packetGapMs());
       }
+      flusher.recordReply();
       listener.onReply(requestId, reply);
     }
   }

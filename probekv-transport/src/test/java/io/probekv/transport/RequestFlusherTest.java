@@ -51,15 +51,65 @@ class RequestFlusherTest implements ClientRuntime {
   void urgentRequestEndsTheGap() {
     flusher.setGapMs(2);
     sendRequestsUntil(11_000);
-    flusher.recordRequest(true);
+    flusher.recordRequest(RequestFlusher.Kind.IMMEDIATE);
     advanceTo(30_000);
 
     assertThat(flushTimesMicros).containsExactly(10_000L, 11_000L);
   }
 
+  @Test
+  void firstRequestsOfABusyConnectionWaitForInputOrAMillisecond() {
+    makeConnectionBusy();
+    sendRequestsUntil(10_500, RequestFlusher.Kind.FIRST);
+    flusher.recordInput();
+    sendRequestsUntil(11_000, RequestFlusher.Kind.FIRST);
+    advanceTo(30_000);
+
+    assertThat(flushTimesMicros).containsExactly(10_000L, 10_500L, 11_500L);
+  }
+
+  @Test
+  void laterRequestOfABusyConnectionDoesNotWait() {
+    makeConnectionBusy();
+    sendRequestsUntil(10_300, RequestFlusher.Kind.FIRST);
+    sendRequestsUntil(10_500);
+
+    assertThat(flushTimesMicros).containsExactly(10_000L, 10_300L, 10_400L);
+  }
+
+  @Test
+  void firstRequestDoesNotWaitOnceTheConnectionIsNoLongerBusy() {
+    makeConnectionBusy();
+    flusher.recordReply();
+    advanceTo(10_100);
+    sendRequestsUntil(10_200, RequestFlusher.Kind.FIRST);
+
+    assertThat(flushTimesMicros).containsExactly(10_000L, 10_100L);
+  }
+
+  @Test
+  void firstRequestDoesNotWaitBehindLongLockWaits() {
+    makeConnectionBusy();
+    advanceTo(11_000);
+    sendRequestsUntil(11_100, RequestFlusher.Kind.FIRST);
+
+    assertThat(flushTimesMicros).containsExactly(10_000L, 11_000L);
+  }
+
+  private void makeConnectionBusy() {
+    for (int i = 0; i < RequestFlusher.BUSY_REQUEST_COUNT; i++) {
+      flusher.recordRequest(RequestFlusher.Kind.FIRST);
+    }
+    advanceTo(nowMicros);
+  }
+
   private void sendRequestsUntil(long endMicros) {
+    sendRequestsUntil(endMicros, RequestFlusher.Kind.LATER);
+  }
+
+  private void sendRequestsUntil(long endMicros, RequestFlusher.Kind kind) {
     while (nowMicros < endMicros) {
-      flusher.recordRequest(false);
+      flusher.recordRequest(kind);
       advanceTo(nowMicros + 100);
     }
   }

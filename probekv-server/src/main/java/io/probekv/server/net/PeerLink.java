@@ -1,5 +1,6 @@
 package io.probekv.server.net;
 
+import io.probekv.transport.FrameDecoder;
 import io.netty.channel.Channel;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.DropPolicy;
@@ -179,6 +180,7 @@ final class PeerLink {
             this::receiveMessage,
             () -> monitor.recordLongTurnNotice(loop.readMonotonicMicros() / 1000));
     monitor.recordReply();
+    if (!Boolean.getBoolean("noReuse")) channel.pipeline().get(FrameDecoder.class).reuseBuffer();
     channel
         .pipeline()
         .addLast(new SlowFrameDetector(loop::getMonotonicMs, monitor::recordSlowRead), attached);
