@@ -120,7 +120,9 @@ public final class CommandInterpreter {
     }
     if (name.equals("SLOTS")) {
       new ArgumentReader(command).requireEnd();
-      return new Job.Immediate(SlotTable.encodeSlots(scheduler.getService().getRouter()));
+      return new Job.Immediate(
+          SlotTable.encodeSlots(
+              scheduler.getService().getRouter(), scheduler.getService().getLoop()));
     }
     if (name.equals("MULTI")) {
       // The block opens even if its arguments are invalid, so the rest of a pipeline cannot

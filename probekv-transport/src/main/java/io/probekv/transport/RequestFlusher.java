@@ -15,7 +15,7 @@ final class RequestFlusher {
   private static final long MIN_INTERVAL_MICROS = 40;
 
   /** With this many unanswered requests, the server's next packet is probably near. */
-  static final int BUSY_REQUEST_COUNT = Integer.getInteger("busyCount", 8);
+  static final int BUSY_REQUEST_COUNT = 8;
 
   /** When a request may wait for a later packet. */
   enum Kind {

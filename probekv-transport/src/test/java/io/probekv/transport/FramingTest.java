@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.wire.WireReader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -35,6 +38,31 @@ final class FramingTest {
       assertThat(frame.hasRemaining()).isFalse();
     }
     assertThat(receiver.finish()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 1500, 4 << 20})
+  void reusedBufferHoldsEachFrameUntilItsHandlerReturns(int readBytes) {
+    List<byte[]> messages =
+        IntStream.of(900, 1, 131_069, 131_070, 0, 7).mapToObj(FramingTest::createMessage).toList();
+    ByteBuf stream = encodeFrames(messages);
+    List<byte[]> received = new ArrayList<>();
+    FrameDecoder decoder = new FrameDecoder(Limits.MAX_FRAME_BYTES);
+    decoder.reuseBuffer();
+    EmbeddedChannel receiver =
+        new EmbeddedChannel(
+            decoder,
+            new SimpleChannelInboundHandler<WireReader>() {
+              @Override
+              protected void channelRead0(ChannelHandlerContext context, WireReader frame) {
+                received.add(frame.readBytes());
+                assertThat(frame.hasRemaining()).isFalse();
+              }
+            });
+    while (stream.isReadable()) {
+      receiver.writeInbound(stream.readRetainedSlice(Math.min(readBytes, stream.readableBytes())));
+    }
+    assertThat(received).containsExactlyElementsOf(messages);
   }
 
   @Test

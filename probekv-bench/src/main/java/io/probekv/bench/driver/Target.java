@@ -13,13 +13,17 @@ public interface Target extends AutoCloseable {
    * @param lockTimeoutMs the limit of one lock wait, or 0 for the target's default
    * @param mayShareConnection it reads at most once and no contended key, so a reply that is
    *     delayed behind another transaction's is unlikely to block anyone
+   * @param firstAccountId the account whose shard has its first key, or {@link #NO_ACCOUNT}
    * @param abortListener called once for each failed attempt
    */
   record Options(
       String label,
       int lockTimeoutMs,
       boolean mayShareConnection,
-      Consumer<ProbeKvException> abortListener) {}
+      int firstAccountId,
+      Consumer<ProbeKvException> abortListener) {
+    public static final int NO_ACCOUNT = -1;
+  }
 
   /**
    * Runs {@code body} and commits, with retries after retryable aborts and unknown outcomes. If the

@@ -29,7 +29,7 @@ public final class Ledger {
   private static final int MAX_VIOLATION_EXAMPLES = 10;
   private static final int RESOLVE_CONCURRENCY = 32;
   private static final Target.Options AUDIT_OPTIONS =
-      new Target.Options("audit", 0, false, failure -> {});
+      new Target.Options("audit", 0, false, Target.Options.NO_ACCOUNT, failure -> {});
   private final AtomicLongArray deltas;
   private final AtomicLong commitCount = new AtomicLong();
   private final AtomicLong violationCount = new AtomicLong();

@@ -104,6 +104,7 @@ public final class PaymentWorkload implements ArrivalHandler {
             payment.label,
             payment.lockTimeoutMs,
             payment.mayShareConnection(),
+            payment.recordId.payerId(),
             failure -> {
               recorder.countEvent(abortPrefix + failure.getCode(), arrivalNanos);
               payment.attemptResult = null;

@@ -8,6 +8,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.redis.ArrayHeaderRedisMessage;
 import io.netty.handler.codec.redis.ErrorRedisMessage;
 import io.netty.handler.codec.redis.FullBulkStringRedisMessage;
+import io.netty.handler.codec.redis.IntegerRedisMessage;
 import io.netty.handler.codec.redis.RedisMessage;
 import io.probekv.bench.driver.TargetErrors;
 import io.probekv.client.ProbeKvException;
@@ -51,8 +52,12 @@ final class RespConnection extends SimpleChannelInboundHandler<RedisMessage> {
     return sendPipeline(List.of(command), disconnectCode);
   }
 
+  CompletableFuture<RespRoutes> fetchRoutes() {
+    return sendCommand(new RespCommand("SLOTS"), ErrorCode.UNAVAILABLE).thenApply(RespRoutes::new);
+  }
+
   /**
-   * Returns the bulk replies in order. Fails with the first error reply, or with {@code
+   * Returns the bulk and integer replies in order. Fails with the first error reply, or with {@code
    * disconnectCode} if the connection closes.
    */
   CompletableFuture<List<byte @Nullable []>> sendPipeline(
@@ -109,6 +114,8 @@ final class RespConnection extends SimpleChannelInboundHandler<RedisMessage> {
       pipeline.remainingMessages += array.length();
     } else if (reply instanceof FullBulkStringRedisMessage bulk) {
       pipeline.values.add(bulk.isNull() ? null : ByteBufUtil.getBytes(bulk.content()));
+    } else if (reply instanceof IntegerRedisMessage integer) {
+      pipeline.values.add(Decimals.formatLong(integer.value()));
     } else if (reply instanceof ErrorRedisMessage error && pipeline.firstError == null) {
       pipeline.firstError = error.content();
     }

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RespTarget implements Target {
   private static final String RETRY_HINT = "; begin again with RETRY ";
-  private static final Options READ_OPTIONS = new Options("", 0, false, failure -> {});
+  private static final Options READ_OPTIONS =
+      new Options("", 0, false, Options.NO_ACCOUNT, failure -> {});
 
   private final RespPool pool;
   private final Accounts accounts;
@@ -44,6 +45,7 @@ public final class RespTarget implements Target {
     AtomicReference<byte @Nullable []> lastToken = new AtomicReference<>();
     return pool.runWithRetries(
         options,
+        getSlot(options.firstAccountId()),
         connection -> new Attempt(connection, options, lastToken, new ArrayList<>()).runBody(body));
   }
 
@@ -59,7 +61,9 @@ public final class RespTarget implements Target {
             .addBytes(recordValue);
     body.accept(new KeyWriter(accounts, command::addOperation));
     return pool.runWithRetries(
-        options, connection -> connection.sendCommand(command, ErrorCode.OUTCOME_UNKNOWN));
+        options,
+        getSlot(recordId.payerId()),
+        connection -> connection.sendCommand(command, ErrorCode.OUTCOME_UNKNOWN));
   }
 
   @Override
@@ -67,13 +71,21 @@ public final class RespTarget implements Target {
     // It is not sent on a shared connection, where later transactions would wait for it.
     RespCommand command = new RespCommand("GET").addKey(accounts.getBalanceKey(accountId));
     return pool.runWithRetries(
-            READ_OPTIONS, connection -> connection.sendCommand(command, ErrorCode.UNAVAILABLE))
+            READ_OPTIONS,
+            getSlot(accountId),
+            connection -> connection.sendCommand(command, ErrorCode.UNAVAILABLE))
         .thenApply(values -> Dataset.parseBalance(values.get(0)));
   }
 
   @Override
   public void close() {
     pool.close();
+  }
+
+  private int getSlot(int accountId) {
+    return accountId == Options.NO_ACCOUNT
+        ? RespChannels.ANY_SLOT
+        : accounts.getBalanceKey(accountId).getSlot();
   }
 
   /** Its first read begins the transaction. */

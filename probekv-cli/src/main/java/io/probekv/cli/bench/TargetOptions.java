@@ -52,6 +52,13 @@ final class TargetOptions {
       description = "Give every transaction a pooled connection of its own.")
   boolean disablesSharing;
 
+  // Models a stock client behind a load balancer. It is off because each payment then takes more
+  // messages between servers. See journal/decisions/resp-routing.md.
+  @Option(
+      names = "--resp-no-routing",
+      description = "Send each transaction to any server, instead of the leader that SLOTS names.")
+  boolean disablesRouting;
+
   @Option(
       names = "--feed-partitions",
       paramLabel = "N",

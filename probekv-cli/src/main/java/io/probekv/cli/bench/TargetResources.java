@@ -135,11 +135,16 @@ final class TargetResources implements AutoCloseable {
   }
 
   private RespPool createRespPool() {
-    return new RespPool(
-        getClient().getClusterMap(),
-        options.resolveThreadCount(),
-        options.resolveConnectionCount(),
-        options.disablesSharing ? 0 : options.sharedConnectionCount);
+    RespPool pool =
+        new RespPool(
+            getClient().getClusterMap(),
+            options.resolveThreadCount(),
+            options.resolveConnectionCount(),
+            options.disablesSharing ? 0 : options.sharedConnectionCount);
+    if (!options.disablesRouting) {
+      pool.startRouting();
+    }
+    return pool;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.probekv.resp.command;
 
+import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
@@ -18,8 +19,11 @@ import java.util.stream.Stream;
 public final class SlotTable {
   private SlotTable() {}
 
-  /** Returns the first slot, last slot, host, RESP port and server id of each shard. */
-  public static RespValue encodeSlots(ShardRouter router) {
+  /**
+   * Returns the first slot, last slot, host, RESP port and server id of each shard, and whether
+   * that is {@code loop}'s server and the shard is on {@code loop}.
+   */
+  public static RespValue encodeSlots(ShardRouter router, Loop loop) {
     ClusterMap map = router.getClusterMap();
     Map<Integer, ServerInfo> serversById = new HashMap<>();
     map.servers().forEach(server -> serversById.put(server.id(), server));
@@ -30,12 +34,15 @@ public final class SlotTable {
           .map(serversById::get)
           .filter(Objects::nonNull)
           .findFirst()
-          .ifPresent(server -> ranges.add(encodeRange(shard, server)));
+          .ifPresent(server -> ranges.add(encodeRange(shard, server, loop)));
     }
     return new RespValue.Aggregate(ranges);
   }
 
-  private static RespValue encodeRange(ShardInfo shard, ServerInfo server) {
+  private static RespValue encodeRange(ShardInfo shard, ServerInfo server, Loop loop) {
+    boolean isLocal =
+        server.id() == loop.getServerId()
+            && shard.id() % loop.getLoopCount() == loop.getLoopIndex();
     String address = server.address();
     int colonIndex = address.lastIndexOf(':');
     String host =
@@ -48,6 +55,7 @@ public final class SlotTable {
             new RespValue.Int64(shard.endSlot() - 1),
             RespValue.encodeText(host),
             new RespValue.Int64(Integer.parseInt(address.substring(colonIndex + 1)) + 1),
-            new RespValue.Int64(server.id())));
+            new RespValue.Int64(server.id()),
+            new RespValue.Int64(isLocal ? 1 : 0)));
   }
 }

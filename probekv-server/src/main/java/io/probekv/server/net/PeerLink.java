@@ -1,6 +1,5 @@
 package io.probekv.server.net;
 
-import io.probekv.transport.FrameDecoder;
 import io.netty.channel.Channel;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.DropPolicy;
@@ -12,6 +11,7 @@ import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.server.loop.ServerLoop;
+import io.probekv.transport.FrameDecoder;
 import io.probekv.transport.FrameWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -180,7 +180,7 @@ final class PeerLink {
             this::receiveMessage,
             () -> monitor.recordLongTurnNotice(loop.readMonotonicMicros() / 1000));
     monitor.recordReply();
-    if (!Boolean.getBoolean("noReuse")) channel.pipeline().get(FrameDecoder.class).reuseBuffer();
+    channel.pipeline().get(FrameDecoder.class).reuseBuffer();
     channel
         .pipeline()
         .addLast(new SlowFrameDetector(loop::getMonotonicMs, monitor::recordSlowRead), attached);

@@ -88,9 +88,10 @@ class ExecResultTest {
         .startsWith("-ERR a result needs cluster version 3");
   }
 
-  @Test
-  void slotsNameTheLeaderOfEachShard() {
-    String reply = client.runCommand("SLOTS");
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 1", "2, 0", "2, 1"})
+  void slotsNameTheLeaderOfEachShard(int serverId, int loopIndex) {
+    String reply = resp.connect(serverId, loopIndex).runCommand("SLOTS");
 
     assertThat(resp.cluster.getMap().shards())
         .hasSize(4)
@@ -98,10 +99,14 @@ class ExecResultTest {
             shard ->
                 assertThat(reply)
                     .containsPattern(
-                        "\\[:%d, :%d, [^,]+, :\\d+, :%d]"
+                        "\\[:%d, :%d, [^,]+, :\\d+, :%d, :%d]"
                             .formatted(
                                 shard.firstSlot(),
                                 shard.endSlot() - 1,
-                                resp.cluster.getLeaderId(shard.id()))));
+                                resp.cluster.getLeaderId(shard.id()),
+                                resp.cluster.getLeaderId(shard.id()) == serverId
+                                        && shard.id() % SimRespCluster.LOOP_COUNT == loopIndex
+                                    ? 1
+                                    : 0)));
   }
 }
