@@ -1,8 +1,10 @@
 package io.probekv.protocol;
 
 import io.probekv.protocol.wire.InlineWrites;
-import io.probekv.protocol.wire.WireReader;
 import io.probekv.protocol.wire.WireWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -27,47 +29,45 @@ public final class WriteCursor implements KeyView {
   /** Bounds what a put, a delete or an add needs beyond its key and value. */
   static final int MAX_OVERHEAD_BYTES = 36;
 
+  /** Bounds the tag, the stripe and the length that precede a key. */
+  static final int MAX_HEADER_BYTES = 10;
+
   private static final int MAX_RETAINED_BYTES = 64 << 10;
   private static final int PLAIN_CODE = ValueKind.PLAIN.toByte();
   private static final int LAST_ORIGINAL_KIND_CODE = ValueKind.STRIPED.toByte();
 
-  // A cursor lives long, so each reference that it stores costs a collector barrier with a fence.
-  private final WireReader input = new WireReader(WriteList.EMPTY.bytes);
+  private static final VarHandle FIXED_LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private WriteList list = WriteList.EMPTY;
   private int index;
   private int tag;
-  private int stripeIndex;
   private int keyOffset;
   private int keyLength;
-  private int valueOffset;
-  private int valueLength;
-  private long ttlMs;
-  private int kindCode;
-  private long delta;
-  private long floor;
 
   /** Positions this cursor before the first of {@code writes}. */
   public WriteCursor reset(WriteList writes) {
-    moveBefore(writes, 0);
+    setList(writes);
+    index = -1;
     return this;
   }
 
   /** Advances to the next write, and returns whether there is one. */
   public boolean next() {
-    if (!input.hasRemaining()) {
+    if (index + 1 >= list.size()) {
       if (list.bytes.length > MAX_RETAINED_BYTES) {
         reset(WriteList.EMPTY);
       }
       return false;
     }
-    readWrite();
+    readKey(index + 1);
     return true;
   }
 
   /** Positions this cursor on a write. {@link #next} continues after it. */
   public WriteCursor moveTo(WriteList writes, int writeIndex) {
-    moveBefore(writes, writeIndex);
-    readWrite();
+    setList(writes);
+    readKey(writeIndex);
     return this;
   }
 
@@ -105,40 +105,46 @@ public final class WriteCursor implements KeyView {
 
   /** Valid if the write {@link #locksAsAdd}. */
   public long getDelta() {
-    return delta;
+    int offset = getKeyEnd();
+    // A stripe change has two counts before its delta.
+    return readVarLong(isAdd() ? offset : skipVarLong(skipVarLong(offset)));
   }
 
   /** Valid if the write {@link #locksAsAdd}. */
   public long getFloor() {
-    return floor;
+    if (isAdd()) {
+      return (long) FIXED_LONG.get(list.bytes, list.getEndOffset(index) - Long.BYTES);
+    }
+    return isStripe() ? Write.AddStripes.STRIPE_BIAS : Write.NO_FLOOR;
   }
 
   /** Returns 0 unless the write is a put with a TTL. */
   public long getTtlMs() {
-    return ttlMs;
+    return isPut() ? readVarLong(getValueOffset() + getValueLength()) : 0;
   }
 
   /** Returns {@link ValueKind#PLAIN} unless the write is a put. */
   public ValueKind getValueKind() {
-    return ValueKind.fromByte(kindCode);
+    return ValueKind.fromByte(getKindCode());
   }
 
   /** Returns the offset of a put's value in {@link #getKeyBuffer}. */
   public int getValueOffset() {
-    return valueOffset;
+    return skipVarLong(getValueField());
   }
 
   public int getValueLength() {
-    return valueLength;
+    return isPut() || tag == ADD_EPOCH_SUMS_TAG ? (int) readVarLong(getValueField()) : 0;
   }
 
   public byte[] copyValue() {
-    return Arrays.copyOfRange(list.bytes, valueOffset, valueOffset + valueLength);
+    int offset = getValueOffset();
+    return Arrays.copyOfRange(list.bytes, offset, offset + getValueLength());
   }
 
   /** Equals {@link Write#getSizeBytes}. */
   public int getSizeBytes() {
-    return keyLength + valueLength;
+    return keyLength + getValueLength();
   }
 
   @Override
@@ -163,12 +169,12 @@ public final class WriteCursor implements KeyView {
 
   @Override
   public int getSlot() {
-    return list.getSlot(this);
+    return list.getSlot(index);
   }
 
   @Override
   public int getStripeIndex() {
-    return stripeIndex;
+    return list.getStripeIndex(index);
   }
 
   @Override
@@ -178,10 +184,14 @@ public final class WriteCursor implements KeyView {
 
   public Write toWrite() {
     return switch (tag) {
-      case PUT_TAG -> new Write.Put(toKey(), copyValue(), ttlMs, getValueKind());
+      case PUT_TAG -> new Write.Put(toKey(), copyValue(), getTtlMs(), getValueKind());
       case DELETE_TAG -> new Write.Delete(toKey());
-      case ADD_TAG -> new Write.Add(toKey(), delta, floor);
-      default -> InlineWrites.read(list.bytes, list.getStartOffset(index));
+      case ADD_TAG -> new Write.Add(toKey(), getDelta(), getFloor());
+      default -> {
+        WireWriter output = new WireWriter(list.getEndOffset(index) - keyOffset + MAX_HEADER_BYTES);
+        list.writeElement(output, index);
+        yield InlineWrites.read(output.getBuffer(), 0);
+      }
     };
   }
 
@@ -190,70 +200,68 @@ public final class WriteCursor implements KeyView {
     if (isAdd()) {
       output.writeByte(ADD_TAG);
       output.writeKey(this, 0);
-      output.writeVarLong(delta);
+      output.writeVarLong(getDelta());
       output.writeFixedLong(Write.NO_FLOOR);
     } else {
-      int startOffset = list.getStartOffset(index);
-      output.writeRaw(list.bytes, startOffset, list.getEndOffset(index) - startOffset);
+      list.writeElement(output, index);
     }
   }
 
   /** Returns whether the write's encoding in a message needs an envelope. */
   boolean isAddition() {
-    return isStripeChange() || isAddedKind(kindCode);
+    return isStripeChange() || isAddedKind(getKindCode());
   }
 
   static boolean isAddedKind(int kindCode) {
     return kindCode > LAST_ORIGINAL_KIND_CODE;
   }
 
-  @SuppressWarnings("ReferenceEquality") // It only avoids a redundant store.
-  private void moveBefore(WriteList writes, int writeIndex) {
+  /** A cursor lives long, so storing a reference costs a collector barrier with a fence. */
+  @SuppressWarnings("ReferenceEquality")
+  private void setList(WriteList writes) {
     if (list != writes) {
       list = writes;
     }
-    index = writeIndex - 1;
-    int startOffset = writes.getStartOffset(writeIndex);
-    input.reset(writes.bytes, startOffset, writes.getEndOffset() - startOffset);
   }
 
-  private void readWrite() {
-    index++;
-    tag = input.readByte();
-    keyLength = input.readVarInt();
-    stripeIndex = WireReader.toStripeIndex(keyLength);
-    if (stripeIndex != 0) {
-      keyLength = input.readVarInt();
-    }
-    keyOffset = input.skipBytes(keyLength);
-    valueLength = 0;
-    ttlMs = 0;
-    kindCode = PLAIN_CODE;
-    if (tag == ADD_TAG) {
-      delta = input.readVarLong();
-      floor = input.readFixedLong();
-    } else if (tag == PUT_TAG) {
-      readValue();
-      ttlMs = input.readVarLong();
-      kindCode = input.readByte();
-    } else if (tag != DELETE_TAG) {
-      readStripeChange();
+  private void readKey(int writeIndex) {
+    index = writeIndex;
+    tag = list.getTag(writeIndex);
+    keyOffset = list.getKeyOffset(writeIndex);
+    keyLength = list.getKeyLength(writeIndex);
+  }
+
+  private int getKeyEnd() {
+    return keyOffset + keyLength;
+  }
+
+  private int getKindCode() {
+    return isPut() ? list.bytes[list.getEndOffset(index) - 1] & 0xFF : PLAIN_CODE;
+  }
+
+  /** Returns the offset of the value's length. Four varints precede the sums of a stripe change. */
+  private int getValueField() {
+    return isPut() ? getKeyEnd() : skipVarLong(skipVarLong(skipVarLong(skipVarLong(getKeyEnd()))));
+  }
+
+  /** The list is validated, so the varint at {@code offset} is complete. */
+  private long readVarLong(int offset) {
+    byte[] bytes = list.bytes;
+    long value = 0;
+    for (int i = offset, shift = 0; ; i++, shift += 7) {
+      value |= (long) (bytes[i] & 0x7F) << shift;
+      if (bytes[i] >= 0) {
+        return value;
+      }
     }
   }
 
-  private void readValue() {
-    valueLength = input.readVarInt();
-    valueOffset = input.skipBytes(valueLength);
-  }
-
-  private void readStripeChange() {
-    input.readVarInt(); // currentCount
-    input.readVarInt(); // stripeCount
-    delta = input.readVarLong();
-    input.readVarLong(); // movedDelta
-    floor = isStripe() ? Write.AddStripes.STRIPE_BIAS : Write.NO_FLOOR;
-    if (tag == ADD_EPOCH_SUMS_TAG) {
-      readValue();
+  private int skipVarLong(int offset) {
+    byte[] bytes = list.bytes;
+    int lastOffset = offset;
+    while (bytes[lastOffset] < 0) {
+      lastOffset++;
     }
+    return lastOffset + 1;
   }
 }

@@ -14,22 +14,34 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable, validated list of writes in their encoded form. Its bytes on the wire and on disk
  * are those of a {@code List<Write>}, so passing it from a request to a prepare and to a log entry
- * only copies them.
+ * only copies them. A subset, or a list with other stripes, shares the bytes and has its own index.
  *
  * <p>A {@link WriteCursor} reads it without allocating. {@link #get} decodes a new object each
  * time, and is for code that is not on the path of every commit.
  */
 public final class WriteList extends AbstractList<Write> implements RandomAccess {
-  public static final WriteList EMPTY = new WriteList(new byte[0], 0, new int[0], 0, false);
+  public static final WriteList EMPTY = new WriteList(new byte[0], 0, new int[0], 0, false, false);
 
-  // Each write has these fields in the index.
-  private static final int END_OFFSET = 0;
-  private static final int HASH = 1;
-  private static final int SLOT = 2;
-  private static final int FIELD_COUNT = 3;
+  // Each write has these fields in the index. Its other components lie between its key and its end.
+  private static final int KEY_OFFSET = 0;
+  private static final int KEY_LENGTH = 1;
+  private static final int END_OFFSET = 2;
+  private static final int HASH = 3;
+
+  /** The stripe index and the tag, above {@link #HAS_SLOT} and the slot. */
+  private static final int FLAGS = 4;
+
+  private static final int FIELD_COUNT = 5;
 
   /** Marks a computed slot. It is computed on first use; a race only repeats it. */
   private static final int HAS_SLOT = Key.SLOT_COUNT;
+
+  private static final int TAG_SHIFT = 17;
+  private static final int TAG_MASK = 7;
+  private static final int STRIPE_SHIFT = 20;
+
+  /** The {@link #firstOffset} of a list whose encoding is no range of its bytes. */
+  private static final int NO_RANGE = -1;
 
   /** Up to this many writes, comparing all pairs is cheaper than sorting. */
   private static final int MAX_PAIRWISE_COUNT = 32;
@@ -37,7 +49,13 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
   /** An index starts no larger than this, so a false count cannot allocate more than its writes. */
   private static final int MAX_INITIAL_COUNT = 1024;
 
-  /** Has the writes from {@link #firstOffset} on, as {@link InlineWrites} encodes them. */
+  /** The subset of a larger list is a copy, so that it keeps no more memory than its size says. */
+  private static final int MAX_SHARED_BYTES = 2048;
+
+  private static final int LINE_BYTES = 64;
+  private static final int MAX_PREFETCHED_BYTES = 1024;
+
+  /** Has the writes as {@link InlineWrites} encodes them, but the index overrides their stripes. */
   final byte[] bytes;
 
   private final int firstOffset;
@@ -45,13 +63,22 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
   private final int sizeBytes;
   private final boolean hasAdditions;
 
+  /** Whether {@link #bytes} is a whole message. */
+  private final boolean sharesMessage;
+
   private WriteList(
-      byte[] bytes, int firstOffset, int[] index, int sizeBytes, boolean hasAdditions) {
+      byte[] bytes,
+      int firstOffset,
+      int[] index,
+      int sizeBytes,
+      boolean hasAdditions,
+      boolean sharesMessage) {
     this.bytes = bytes;
     this.firstOffset = firstOffset;
     this.index = index;
     this.sizeBytes = sizeBytes;
     this.hasAdditions = hasAdditions;
+    this.sharesMessage = sharesMessage;
   }
 
   /** Encodes {@code writes}, unless they are a {@code WriteList} already. */
@@ -70,9 +97,7 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
     for (int i = 0; i < writes.size(); i++) {
       builder.append(writes.get(i));
     }
-    // The builder is discarded, so the list takes over its arrays.
-    return new WriteList(
-        builder.output.getBuffer(), 0, builder.index, builder.sizeBytes, builder.hasAdditions);
+    return builder.takeArrays();
   }
 
   /**
@@ -86,35 +111,37 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
     int startOffset = input.getPosition();
     int remainingBytes = input.getRemainingBytes();
     byte[] buffer = input.getBuffer();
+    boolean isShared = input.isBufferShared();
     int[] index = new int[Math.min(count, MAX_INITIAL_COUNT) * FIELD_COUNT];
     int sizeBytes = 0;
     for (int i = 0; i < count; i++) {
       if (i * FIELD_COUNT == index.length) {
         index = Arrays.copyOf(index, Math.min(count, 2 * i) * FIELD_COUNT);
       }
-      int writeBytes = validateWrite(input, index, i * FIELD_COUNT);
+      int writeBytes = validateWrite(input, isShared ? 0 : startOffset, index, i * FIELD_COUNT);
       if (writeBytes < 0) {
         input.reset(buffer, startOffset, remainingBytes);
         return null;
       }
-      index[i * FIELD_COUNT + END_OFFSET] = input.getPosition() - startOffset;
       sizeBytes += writeBytes;
     }
-    return input.isBufferShared()
-        ? new WriteList(buffer, startOffset, index, sizeBytes, false)
+    return isShared
+        ? new WriteList(buffer, startOffset, index, sizeBytes, false, true)
         : new WriteList(
             Arrays.copyOfRange(buffer, startOffset, input.getPosition()),
             0,
             index,
             sizeBytes,
+            false,
             false);
   }
 
   /**
-   * Skips one write, and stores its hash among its {@code fields}. Returns its {@link
-   * Write#getSizeBytes}, or -1 unless it is a put, a delete or an add without an addition.
+   * Skips one write, and stores its {@code fields} with offsets from {@code baseOffset}. Returns
+   * its {@link Write#getSizeBytes}, or -1 unless it is a put, a delete or an add without an
+   * addition.
    */
-  private static int validateWrite(WireReader input, int[] index, int fields) {
+  private static int validateWrite(WireReader input, int baseOffset, int[] index, int fields) {
     int tag = input.readByte();
     if (tag > WriteCursor.ADD_TAG) {
       return -1;
@@ -123,36 +150,52 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
     int stripeIndex = WireReader.toStripeIndex(keyLength);
     keyLength = stripeIndex == 0 ? keyLength : input.readVarInt();
     int keyOffset = input.skipBytes(keyLength);
-    int baseHash = KeyHashes.computeBaseHash(input.getBuffer(), keyOffset, keyOffset + keyLength);
-    index[fields + HASH] = KeyHashes.toStripeHash(baseHash, stripeIndex);
+    int valueLength = 0;
     if (tag == WriteCursor.PUT_TAG) {
-      int valueLength = input.readVarInt();
+      valueLength = input.readVarInt();
       input.skipBytes(valueLength);
       input.readVarLong(); // ttlMs
-      return WriteCursor.isAddedKind(input.readByte()) ? -1 : keyLength + valueLength;
-    }
-    if (tag == WriteCursor.ADD_TAG) {
+      if (WriteCursor.isAddedKind(input.readByte())) {
+        return -1;
+      }
+    } else if (tag == WriteCursor.ADD_TAG) {
       input.readVarLong(); // delta
       input.skipBytes(Long.BYTES); // floor
     }
-    return keyLength;
+    int baseHash = KeyHashes.computeBaseHash(input.getBuffer(), keyOffset, keyOffset + keyLength);
+    index[fields + KEY_OFFSET] = keyOffset - baseOffset;
+    index[fields + KEY_LENGTH] = keyLength;
+    index[fields + END_OFFSET] = input.getPosition() - baseOffset;
+    index[fields + HASH] = KeyHashes.toStripeHash(baseHash, stripeIndex);
+    index[fields + FLAGS] = encodeFlags(tag, stripeIndex);
+    return keyLength + valueLength;
+  }
+
+  private static int encodeFlags(int tag, int stripeIndex) {
+    return stripeIndex << STRIPE_SHIFT | tag << TAG_SHIFT;
   }
 
   /** Returns these writes in an array of their own, if they share a message's. */
   public WriteList detachBuffer() {
-    return firstOffset == 0
-        ? this
-        : new WriteList(
-            Arrays.copyOfRange(bytes, firstOffset, getEndOffset()),
-            0,
-            index,
-            sizeBytes,
-            hasAdditions);
+    return sharesMessage ? copyWrites() : this;
   }
 
   /** Appends the writes, without their count. None may {@link #hasAdditions use an addition}. */
   public void writeBody(WireWriter output) {
-    output.writeRaw(bytes, firstOffset, getEndOffset() - firstOffset);
+    if (firstOffset != NO_RANGE && !isEmpty()) {
+      output.writeRaw(bytes, firstOffset, getEndOffset(size() - 1) - firstOffset);
+      return;
+    }
+    for (int i = 0; i < size(); i++) {
+      writeElement(output, i);
+    }
+  }
+
+  void writeElement(WireWriter output, int writeIndex) {
+    output.writeByte(getTag(writeIndex));
+    output.writeKeyHeader(getKeyLength(writeIndex), getStripeIndex(writeIndex));
+    int keyOffset = getKeyOffset(writeIndex);
+    output.writeRaw(bytes, keyOffset, getEndOffset(writeIndex) - keyOffset);
   }
 
   /** Returns whether a write needs an envelope: only those that maintain stripes do. */
@@ -163,37 +206,6 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
   @Override
   public int size() {
     return index.length / FIELD_COUNT;
-  }
-
-  /** Returns the highest slot of the keys, or 0. It uses {@code cursor} for uncomputed ones. */
-  public int getMaxSlot(WriteCursor cursor) {
-    int maxSlot = 0;
-    for (int i = 0; i < size(); i++) {
-      maxSlot = Math.max(maxSlot, getSlot(i, cursor));
-    }
-    return maxSlot;
-  }
-
-  /** Returns the slot of a write's key. It uses {@code cursor} if that is not computed yet. */
-  public int getSlot(int writeIndex, WriteCursor cursor) {
-    int markedSlot = index[writeIndex * FIELD_COUNT + SLOT];
-    return markedSlot != 0 ? markedSlot & ~HAS_SLOT : cursor.moveTo(this, writeIndex).getSlot();
-  }
-
-  /** Returns false if all keys differ. Equal hashes, and so a true result, are rare otherwise. */
-  public boolean mayRepeatKey() {
-    if (size() > MAX_PAIRWISE_COUNT) {
-      int[] hashes = IntStream.range(0, size()).map(this::getKeyHash).sorted().toArray();
-      return IntStream.range(1, size()).anyMatch(i -> hashes[i] == hashes[i - 1]);
-    }
-    for (int i = 1; i < size(); i++) {
-      for (int j = 0; j < i; j++) {
-        if (getKeyHash(i) == getKeyHash(j)) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   /** Returns the sum of {@link Write#getSizeBytes}. */
@@ -207,38 +219,9 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
     return new WriteCursor().moveTo(this, writeIndex).toWrite();
   }
 
-  /** Returns the writes at the first {@code count} of {@code writeIndexes}, which must ascend. */
-  public WriteList select(int[] writeIndexes, int count, WriteCursor cursor) {
-    if (count == 0 || count == size()) {
-      return count == 0 ? EMPTY : this;
-    }
-    int byteCount = 0;
-    for (int i = 0; i < count; i++) {
-      byteCount += getEndOffset(writeIndexes[i]) - getStartOffset(writeIndexes[i]);
-    }
-    Builder builder = new Builder(count, byteCount);
-    for (int i = 0; i < count; i++) {
-      builder.appendCopy(cursor.moveTo(this, writeIndexes[i]));
-    }
-    return new WriteList(
-        builder.output.getBuffer(), 0, builder.index, builder.sizeBytes, builder.hasAdditions);
-  }
-
-  int getStartOffset(int writeIndex) {
-    return writeIndex == 0 ? firstOffset : getEndOffset(writeIndex - 1);
-  }
-
-  int getEndOffset() {
-    return getStartOffset(size());
-  }
-
-  int getEndOffset(int writeIndex) {
-    return firstOffset + index[writeIndex * FIELD_COUNT + END_OFFSET];
-  }
-
-  /** Like {@link WriteCursor#locksAsAdd}, without reading the rest of the write. */
+  /** Equals {@link WriteCursor#locksAsAdd}. */
   public boolean locksAsAdd(int writeIndex) {
-    return bytes[getStartOffset(writeIndex)] >= WriteCursor.ADD_TAG;
+    return getTag(writeIndex) >= WriteCursor.ADD_TAG;
   }
 
   /** Equals the {@link Key#hashCode} of a write's key. */
@@ -246,17 +229,153 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
     return index[writeIndex * FIELD_COUNT + HASH];
   }
 
-  /** Returns the slot of the key at {@code cursor}, which is on this list. */
-  int getSlot(WriteCursor cursor) {
-    int field = cursor.getIndex() * FIELD_COUNT + SLOT;
-    if (index[field] == 0) {
-      int start = cursor.getKeyOffset();
-      int baseHash = KeyHashes.toBaseHash(cursor.getKeyHash(), cursor.getStripeIndex());
-      int baseSlot =
-          KeyHashes.computeBaseSlot(bytes, start, start + cursor.getKeyLength(), baseHash);
-      index[field] = HAS_SLOT | KeyHashes.toStripeSlot(baseSlot, cursor.getStripeIndex());
+  /** Returns the slot of a write's key. */
+  public int getSlot(int writeIndex) {
+    int flags = index[writeIndex * FIELD_COUNT + FLAGS];
+    return (flags & HAS_SLOT) != 0 ? flags & (HAS_SLOT - 1) : computeSlot(writeIndex);
+  }
+
+  /** Returns the highest slot of the keys, or 0. */
+  public int getMaxSlot() {
+    int maxSlot = 0;
+    for (int i = 0; i < size(); i++) {
+      maxSlot = Math.max(maxSlot, getSlot(i));
     }
-    return index[field] & ~HAS_SLOT;
+    return maxSlot;
+  }
+
+  /** Returns false if all keys differ. Equal hashes, and so a true result, are rare otherwise. */
+  public boolean mayRepeatKey() {
+    if (size() > MAX_PAIRWISE_COUNT) {
+      int[] hashes = IntStream.range(0, size()).map(this::getKeyHash).sorted().toArray();
+      return IntStream.range(1, size()).anyMatch(i -> hashes[i] == hashes[i - 1]);
+    }
+    for (int i = HASH + FIELD_COUNT; i < index.length; i += FIELD_COUNT) {
+      for (int j = HASH; j < i; j += FIELD_COUNT) {
+        if (index[i] == index[j]) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Loads the start of the writes into the CPU's cache, and returns a meaningless sum. */
+  public int prefetchBytes() {
+    if (isEmpty()) {
+      return 0;
+    }
+    int startOffset = getKeyOffset(0);
+    int endOffset = Math.min(getEndOffset(size() - 1), startOffset + MAX_PREFETCHED_BYTES);
+    int sum = bytes[endOffset - 1];
+    for (int offset = startOffset; offset < endOffset; offset += LINE_BYTES) {
+      sum += bytes[offset];
+    }
+    return sum;
+  }
+
+  /** Returns the writes at the first {@code count} of {@code writeIndexes}, which must ascend. */
+  public WriteList select(int[] writeIndexes, int count, WriteCursor cursor) {
+    if (count == 0 || count == size()) {
+      return count == 0 ? EMPTY : this;
+    }
+    int[] selected = new int[count * FIELD_COUNT];
+    int selectedBytes = 0;
+    boolean selectsAddition = false;
+    for (int i = 0; i < count; i++) {
+      for (int field = 0; field < FIELD_COUNT; field++) {
+        selected[i * FIELD_COUNT + field] = index[writeIndexes[i] * FIELD_COUNT + field];
+      }
+      selectedBytes += cursor.moveTo(this, writeIndexes[i]).getSizeBytes();
+      selectsAddition |= hasAdditions && cursor.isAddition();
+    }
+    WriteList subset =
+        new WriteList(bytes, NO_RANGE, selected, selectedBytes, selectsAddition, sharesMessage);
+    return getEndOffset(size() - 1) - getKeyOffset(0) <= MAX_SHARED_BYTES
+        ? subset
+        : subset.copyWrites();
+  }
+
+  int getTag(int writeIndex) {
+    return (index[writeIndex * FIELD_COUNT + FLAGS] >>> TAG_SHIFT) & TAG_MASK;
+  }
+
+  int getStripeIndex(int writeIndex) {
+    return index[writeIndex * FIELD_COUNT + FLAGS] >>> STRIPE_SHIFT;
+  }
+
+  int getKeyOffset(int writeIndex) {
+    return index[writeIndex * FIELD_COUNT + KEY_OFFSET];
+  }
+
+  int getKeyLength(int writeIndex) {
+    return index[writeIndex * FIELD_COUNT + KEY_LENGTH];
+  }
+
+  int getEndOffset(int writeIndex) {
+    return index[writeIndex * FIELD_COUNT + END_OFFSET];
+  }
+
+  private int computeSlot(int writeIndex) {
+    int start = getKeyOffset(writeIndex);
+    int stripeIndex = getStripeIndex(writeIndex);
+    int baseHash = KeyHashes.toBaseHash(getKeyHash(writeIndex), stripeIndex);
+    int baseSlot =
+        KeyHashes.computeBaseSlot(bytes, start, start + getKeyLength(writeIndex), baseHash);
+    int slot = KeyHashes.toStripeSlot(baseSlot, stripeIndex);
+    index[writeIndex * FIELD_COUNT + FLAGS] |= HAS_SLOT | slot;
+    return slot;
+  }
+
+  private WriteList copyWrites() {
+    int byteCount = 0;
+    for (int i = 0; i < size(); i++) {
+      byteCount += WriteCursor.MAX_HEADER_BYTES + getEndOffset(i) - getKeyOffset(i);
+    }
+    Builder builder = new Builder(size(), byteCount);
+    for (WriteCursor cursor = new WriteCursor().reset(this); cursor.next(); ) {
+      builder.appendCopy(cursor);
+    }
+    return builder.takeArrays();
+  }
+
+  /** Moves some writes of one list to stripes. It copies only the index. */
+  public static final class StripeEditor {
+    private final WriteList source;
+    private int @Nullable [] index;
+
+    public StripeEditor(WriteList source) {
+      this.source = source;
+    }
+
+    /**
+     * Moves a write of the base key {@code counter} to its stripe {@code stripeIndex}, which may be
+     * 0.
+     */
+    public void setStripe(int writeIndex, Key counter, int stripeIndex) {
+      if (index == null) {
+        index = source.index.clone();
+      }
+      index[writeIndex * FIELD_COUNT + HASH] =
+          KeyHashes.toStripeHash(counter.hashCode(), stripeIndex);
+      index[writeIndex * FIELD_COUNT + FLAGS] =
+          encodeFlags(source.getTag(writeIndex), stripeIndex)
+              | HAS_SLOT
+              | KeyHashes.toStripeSlot(counter.getSlot(), stripeIndex);
+    }
+
+    /** Returns the result. The editor must not be used afterwards. */
+    public WriteList build() {
+      return index == null
+          ? source
+          : new WriteList(
+              source.bytes,
+              NO_RANGE,
+              index,
+              source.sizeBytes,
+              source.hasAdditions,
+              source.sharesMessage);
+    }
   }
 
   /** Encodes writes into a buffer that it reuses after each {@link #build}. */
@@ -294,57 +413,50 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
       } else if (write instanceof Write.Delete) {
         appendDelete(write.key());
       } else {
-        InlineWrites.write(output, write);
+        WireWriter encoded = new WireWriter(INITIAL_BYTES);
+        InlineWrites.write(encoded, write);
+        // Every write starts with its tag and its key.
+        int startOffset = output.size();
+        startWrite(encoded.getBuffer()[0], write.key());
+        int headerBytes = output.size() - startOffset;
+        output.writeRaw(encoded.getBuffer(), headerBytes, encoded.size() - headerBytes);
         hasAdditions = true;
-        endWrite(write.getSizeBytes(), write.key().hashCode(), 0);
+        endWrite(write.getSizeBytes());
       }
     }
 
     public void appendPut(
         KeyView key, byte[] buffer, int valueOffset, int valueLength, long ttlMs, ValueKind kind) {
-      startWrite(WriteCursor.PUT_TAG, key, key.getStripeIndex());
+      startWrite(WriteCursor.PUT_TAG, key);
       output.writeVarInt(valueLength);
       output.writeRaw(buffer, valueOffset, valueLength);
       output.writeVarLong(ttlMs);
       output.writeByte(kind.toByte());
       hasAdditions |= WriteCursor.isAddedKind(kind.toByte());
-      endWrite(key.getKeyLength() + valueLength, key.getKeyHash(), 0);
+      endWrite(key.getKeyLength() + valueLength);
     }
 
     public void appendDelete(KeyView key) {
-      startWrite(WriteCursor.DELETE_TAG, key, key.getStripeIndex());
-      endWrite(key.getKeyLength(), key.getKeyHash(), 0);
+      startWrite(WriteCursor.DELETE_TAG, key);
+      endWrite(key.getKeyLength());
     }
 
     public void appendAdd(KeyView key, long delta, long floor) {
-      appendAdd(key, key.getStripeIndex(), delta, floor);
-    }
-
-    /** Appends an add to stripe {@code stripeIndex} of the counter that {@code key} belongs to. */
-    public void appendAdd(KeyView key, int stripeIndex, long delta, long floor) {
-      startWrite(WriteCursor.ADD_TAG, key, stripeIndex);
+      startWrite(WriteCursor.ADD_TAG, key);
       output.writeVarLong(delta);
       output.writeFixedLong(floor);
-      int baseHash = KeyHashes.toBaseHash(key.getKeyHash(), key.getStripeIndex());
-      endWrite(key.getKeyLength(), KeyHashes.toStripeHash(baseHash, stripeIndex), 0);
-    }
-
-    /** Likewise, and derives the stripe's slot from that of the base key {@code counter}. */
-    public void appendAddWithSlot(Key counter, int stripeIndex, long delta, long floor) {
-      appendAdd(counter, stripeIndex, delta, floor);
-      index[(count - 1) * FIELD_COUNT + SLOT] =
-          HAS_SLOT | KeyHashes.toStripeSlot(counter.getSlot(), stripeIndex);
+      endWrite(key.getKeyLength());
     }
 
     /** Appends the write at {@code cursor}, with its hash and its slot. */
     public void appendCopy(WriteCursor cursor) {
       WriteList source = cursor.getList();
-      int startOffset = source.getStartOffset(cursor.getIndex());
-      int fields = cursor.getIndex() * FIELD_COUNT;
-      output.writeRaw(
-          source.bytes, startOffset, source.getEndOffset(cursor.getIndex()) - startOffset);
+      int writeIndex = cursor.getIndex();
+      source.writeElement(output, writeIndex);
+      int copiedBytes = source.getEndOffset(writeIndex) - cursor.getKeyOffset();
+      indexKey(cursor, output.size() - copiedBytes, source.index[writeIndex * FIELD_COUNT + FLAGS]);
       hasAdditions |= cursor.isAddition();
-      endWrite(cursor.getSizeBytes(), source.index[fields + HASH], source.index[fields + SLOT]);
+      endWrite(cursor.getSizeBytes());
     }
 
     /** Returns the appended writes, and empties this builder. */
@@ -357,7 +469,8 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
                   0,
                   Arrays.copyOf(index, count * FIELD_COUNT),
                   sizeBytes,
-                  hasAdditions);
+                  hasAdditions,
+                  false);
       clear();
       return list;
     }
@@ -373,19 +486,30 @@ public final class WriteList extends AbstractList<Write> implements RandomAccess
       hasAdditions = false;
     }
 
-    private void startWrite(int tag, KeyView key, int stripeIndex) {
-      output.writeByte(tag);
-      output.writeKey(key, stripeIndex);
+    /** Like {@link #build}, for a builder that is full and then discarded. */
+    private WriteList takeArrays() {
+      return new WriteList(output.getBuffer(), 0, index, sizeBytes, hasAdditions, false);
     }
 
-    private void endWrite(int writeBytes, int hash, int markedSlot) {
-      int fields = count++ * FIELD_COUNT;
+    private void startWrite(int tag, KeyView key) {
+      output.writeByte(tag);
+      output.writeKey(key, key.getStripeIndex());
+      indexKey(key, output.size() - key.getKeyLength(), encodeFlags(tag, key.getStripeIndex()));
+    }
+
+    private void indexKey(KeyView key, int keyOffset, int flags) {
+      int fields = count * FIELD_COUNT;
       if (fields == index.length) {
         index = Arrays.copyOf(index, 2 * fields);
       }
-      index[fields + END_OFFSET] = output.size();
-      index[fields + HASH] = hash;
-      index[fields + SLOT] = markedSlot;
+      index[fields + KEY_OFFSET] = keyOffset;
+      index[fields + KEY_LENGTH] = key.getKeyLength();
+      index[fields + HASH] = key.getKeyHash();
+      index[fields + FLAGS] = flags;
+    }
+
+    private void endWrite(int writeBytes) {
+      index[count++ * FIELD_COUNT + END_OFFSET] = output.size();
       sizeBytes += writeBytes;
     }
   }

@@ -93,6 +93,34 @@ final class WriteListTest {
     }
   }
 
+  @Test
+  void movesWritesToStripesWithoutChangingTheSource() {
+    for (int i = 0; i < ITERATION_COUNT; i++) {
+      List<Write> writes = createWrites(1 + random.nextInt(8));
+      WriteList source =
+          ENCODED.decode(new WireReader(encodeWrites(writes)).shareBuffer()).writes();
+      List<Write> expected = new ArrayList<>(writes);
+      WriteList.StripeEditor editor = new WriteList.StripeEditor(source);
+      for (int index = 0; index < writes.size(); index++) {
+        if (writes.get(index) instanceof Write.Add add && !add.key().isStripe()) {
+          int stripeIndex = random.nextInt(3) * random.nextInt(Key.MAX_STRIPE_COUNT / 2);
+          editor.setStripe(index, add.key(), stripeIndex);
+          expected.set(
+              index, new Write.Add(add.key().getStripe(stripeIndex), add.delta(), add.floor()));
+        }
+      }
+      WriteList moved = editor.build();
+
+      assertSameWrites(source, writes);
+      assertSameWrites(moved, expected);
+      assertSameWrites(moved.detachBuffer(), expected);
+      assertThat(ENCODED.encode(new Encoded(1, moved, 2))).isEqualTo(encodeWrites(expected));
+      int lastIndex = writes.size() - 1;
+      assertSameWrites(
+          moved.select(new int[] {lastIndex}, 1, cursor), List.of(expected.get(lastIndex)));
+    }
+  }
+
   private void assertSameWrites(WriteList actual, List<Write> expected) {
     assertThat(encodeWrites(new ArrayList<>(actual))).isEqualTo(encodeWrites(expected));
     assertThat(actual.getSizeBytes())

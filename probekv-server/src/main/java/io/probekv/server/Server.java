@@ -282,7 +282,11 @@ public final class Server {
             loop.attachReceiver(respPipelines.get(loop.getLoopIndex()).attachNode(node));
             loop.attachClusterVersion(node::getClusterVersion);
             respPipelines.get(loop.getLoopIndex()).attachFeed(feedReads);
-            loop.attachPrefetcher(node.getShardHost()::prefetchKeys);
+            loop.attachPrefetcher(
+                items -> {
+                  node.getShardHost().prefetchMessages(items);
+                  node.getCoordinator().prefetchMessages(items);
+                });
             node.start();
             if (loop.getLoopIndex() == 0) {
               node.getPlacement()

@@ -2,9 +2,9 @@ package io.probekv.core.collection;
 
 import io.probekv.protocol.Key;
 import io.probekv.protocol.KeyView;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
 import java.util.AbstractMap;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
  * Bloom filter that fits the CPU's cache answers most lookups of absent keys.
  */
 public final class FilteredKeyMap<V> extends AbstractMap<Key, V> {
-  private static final int WORD_COUNT = 256;
+  private static final int KEYS_PER_WORD = 4;
   private static final int BIT_INDEX_WIDTH = 6;
 
   private final Map<Key, V> entries =
       new Object2ObjectLinkedOpenCustomHashMap<>(KeyStrategy.INSTANCE);
-  private final long[] words = new long[WORD_COUNT];
+  private long[] words = new long[1];
 
   /** The keys in the filter, which keeps removed ones until it is rebuilt. */
   private int filterKeyCount;
@@ -47,8 +47,9 @@ public final class FilteredKeyMap<V> extends AbstractMap<Key, V> {
   @Override
   public @Nullable V put(Key key, V value) {
     V previous = entries.put(key, value);
-    if (filterKeyCount > 2 * entries.size() + WORD_COUNT) {
-      Arrays.fill(words, 0);
+    if (previous == null && filterKeyCount >= KEYS_PER_WORD * words.length) {
+      // The filter is then at most half full.
+      words = new long[HashCommon.nextPowerOfTwo(2 * entries.size() / KEYS_PER_WORD + 1)];
       filterKeyCount = 0;
       entries.keySet().forEach(this::addToFilter);
     } else if (previous == null) {
@@ -81,11 +82,13 @@ public final class FilteredKeyMap<V> extends AbstractMap<Key, V> {
     return (getMask(hash) & ~words[getWordIndex(hash)]) == 0;
   }
 
-  private static int getWordIndex(int hash) {
-    return (hash >>> (2 * BIT_INDEX_WIDTH)) % WORD_COUNT;
+  private int getWordIndex(int hash) {
+    return HashCommon.mix(hash) & (words.length - 1);
   }
 
   private static long getMask(int hash) {
-    return (1L << hash) | (1L << (hash >>> BIT_INDEX_WIDTH));
+    return (1L << hash)
+        | (1L << (hash >>> BIT_INDEX_WIDTH))
+        | (1L << (hash >>> (2 * BIT_INDEX_WIDTH)));
   }
 }

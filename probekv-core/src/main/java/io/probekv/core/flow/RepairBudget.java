@@ -49,6 +49,9 @@ public final class RepairBudget {
 
   /** Returns whether only a delay causes {@code message}. Its reply is not counted again. */
   public static boolean isRepair(PeerMessage message) {
+    if (PeerMessage.isTransactionStep(message)) {
+      return false;
+    }
     return message instanceof DetectorMessage
         || message instanceof RelayedMessage
         || message instanceof ShardMessage.FindLeader

@@ -31,11 +31,11 @@ public final class AgeInheritance {
   }
 
   public InheritedAge getInheritedAge(Hold hold) {
-    Waiter donor = oldest != null && oldest.owner == hold.owner() ? oldestOfOtherOwner : oldest;
+    Waiter donor = oldest != null && oldest.owner == hold.owner ? oldestOfOtherOwner : oldest;
     return donor == null
         ? InheritedAge.NONE
         : donor.inheritedAge.extendChain(
-            donor.owner.getTxnId(), donor.owner.getAge(), hold.owner().getTxnId());
+            donor.owner.getTxnId(), donor.owner.getAge(), hold.owner.getTxnId());
   }
 
   private static boolean isOlder(Waiter waiter, @Nullable Waiter other) {

@@ -1,19 +1,13 @@
 package io.probekv.core.lock;
 
-import static io.probekv.core.collection.RecordPool.NONE;
-import static io.probekv.core.lock.LockSlots.ADD_COUNT;
-import static io.probekv.core.lock.LockSlots.CREDIT_SUM;
-import static io.probekv.core.lock.LockSlots.DEBIT_SUM;
-import static io.probekv.core.lock.LockSlots.MAX_LOWER_BOUND;
-
-import io.probekv.core.collection.RecordPool;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides an add from the sums of the pending adds on its key, which the lock's slot has.
+ * Decides an add from the sums of the pending adds on its key.
  *
  * <p>Each holder's floor gives a <em>lower bound</em> for the committed value plus all pending
- * debits. The slot has a maximum of those bounds that may be too high, because a release does not
- * lower it. Only an add that would cross that maximum visits the holders.
+ * debits. It has a maximum of those bounds that may be too high, because a release does not lower
+ * it. Only an add that would cross that maximum visits the holders.
  */
 final class Escrow {
   /** What the outcomes of the pending adds imply for a new add. */
@@ -26,25 +20,19 @@ final class Escrow {
     UNDECIDED
   }
 
-  private final RecordPool locks;
-  private final HoldSlots holds;
+  private long debitSum;
+  private long creditSum;
+  private long maxLowerBound = Long.MIN_VALUE;
 
-  Escrow(RecordPool locks, HoldSlots holds) {
-    this.locks = locks;
-    this.holds = holds;
-  }
-
-  /** All holds of {@code lockId} must be in {@code ADD} mode. */
-  Decision evaluateAdd(int lockId, long committedValue, long delta, long floor) {
+  /** All holds from {@code firstHold} on must be in {@code ADD} mode. */
+  Decision evaluateAdd(@Nullable Hold firstHold, long committedValue, long delta, long floor) {
     try {
-      long debitSum = Math.addExact(locks.getLong(lockId, DEBIT_SUM), Math.min(delta, 0));
-      long creditSum = Math.addExact(locks.getLong(lockId, CREDIT_SUM), Math.max(delta, 0));
-      long lowest = Math.addExact(committedValue, debitSum);
-      long highest = Math.addExact(committedValue, creditSum);
+      long lowest = Math.addExact(committedValue, Math.addExact(debitSum, Math.min(delta, 0)));
+      long highest = Math.addExact(committedValue, Math.addExact(creditSum, Math.max(delta, 0)));
       if (highest + Math.min(delta, 0) < floor) {
         return Decision.FAILS;
       }
-      return lowest >= computeLowerBound(delta, floor) && keepsHeldFloors(lockId, lowest)
+      return lowest >= computeLowerBound(delta, floor) && keepsHeldFloors(firstHold, lowest)
           ? Decision.SAFE
           : Decision.UNDECIDED;
     } catch (ArithmeticException overflow) {
@@ -52,33 +40,37 @@ final class Escrow {
     }
   }
 
-  boolean hasSumBeyond(int lockId, long magnitude) {
-    return locks.getLong(lockId, CREDIT_SUM) > magnitude
-        || locks.getLong(lockId, DEBIT_SUM) < -magnitude;
+  boolean hasSumBeyond(long magnitude) {
+    return creditSum > magnitude || debitSum < -magnitude;
   }
 
-  /** {@code sign} is 1 for an add that the slot's count has just gained, and -1 for a removal. */
-  void countAdd(int lockId, long delta, long floor, int sign) {
-    locks.addLong(lockId, delta < 0 ? DEBIT_SUM : CREDIT_SUM, sign * delta);
+  /**
+   * {@code sign} is 1 for a new hold, and -1 for a removed one. {@code addCount} includes that
+   * change.
+   */
+  void countAdd(Hold hold, int sign, int addCount) {
+    debitSum += sign * Math.min(hold.delta, 0);
+    creditSum += sign * Math.max(hold.delta, 0);
     if (sign > 0) {
-      boolean isOnlyAdd = locks.getInt(lockId, ADD_COUNT) == 1;
-      long otherBound = isOnlyAdd ? Long.MIN_VALUE : locks.getLong(lockId, MAX_LOWER_BOUND);
-      locks.setLong(lockId, MAX_LOWER_BOUND, Math.max(otherBound, computeLowerBound(delta, floor)));
+      maxLowerBound =
+          Math.max(
+              addCount == 1 ? Long.MIN_VALUE : maxLowerBound,
+              computeLowerBound(hold.delta, hold.floor));
     }
   }
 
-  private boolean keepsHeldFloors(int lockId, long lowest) {
-    if (lowest >= locks.getLong(lockId, MAX_LOWER_BOUND)) {
+  private boolean keepsHeldFloors(@Nullable Hold firstHold, long lowest) {
+    if (lowest >= maxLowerBound) {
       return true;
     }
     long maxBound = Long.MIN_VALUE;
-    for (int id = holds.getFirstHold(lockId); id != NONE; id = holds.getNext(id)) {
-      maxBound = Math.max(maxBound, computeLowerBound(holds.getDelta(id), holds.getFloor(id)));
+    for (Hold hold = firstHold; hold != null; hold = hold.next) {
+      maxBound = Math.max(maxBound, computeLowerBound(hold.delta, hold.floor));
       if (lowest < maxBound) {
         return false;
       }
     }
-    locks.setLong(lockId, MAX_LOWER_BOUND, maxBound);
+    maxLowerBound = maxBound;
     return true;
   }
 

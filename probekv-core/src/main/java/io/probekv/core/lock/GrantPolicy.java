@@ -82,13 +82,13 @@ final class GrantPolicy {
 
   /** Takes a hold that is about to be released. */
   void recordRelease(Lock lock, Hold hold) {
-    Waiter head = hold.mode() == LockMode.SHARED ? lock.getHead() : null;
+    Waiter head = hold.mode == LockMode.SHARED ? lock.getHead() : null;
     HeadState state = head == null ? null : head.headState;
-    if (state != null && hold.serial() <= state.sinceSerial) {
+    if (state != null && hold.serial <= state.sinceSerial) {
       if (state.releasedAges.isEmpty()) {
         state.releasedAges = new HashSet<>();
       }
-      state.releasedAges.add(hold.owner().getAge());
+      state.releasedAges.add(hold.owner.getAge());
     }
   }
 
@@ -193,10 +193,10 @@ final class GrantPolicy {
     return head != null
         && !head.isUpgrade()
         && oldestHold != null
-        && (oldestHold.mode() == LockMode.ADD
-            || (oldestHold.mode() == LockMode.SHARED
+        && (oldestHold.mode == LockMode.ADD
+            || (oldestHold.mode == LockMode.SHARED
                 && lock.requireQueue().getExclusiveCount() <= MAX_PASSED_WRITERS))
-        && oldestHold.serial() <= getState(head).sinceSerial
+        && oldestHold.serial <= getState(head).sinceSerial
         && loop.getMonotonicMs() - getState(head).sinceMs >= LockTable.CONVOY_DELAY_MS;
   }
 
@@ -229,10 +229,10 @@ final class GrantPolicy {
     Waiter head = Objects.requireNonNull(waiter.lock.getHead());
     Hold oldestHold = Objects.requireNonNull(waiter.lock.findFirstHoldOfOther(head.owner));
     HeadState state = getState(head);
-    if (oldestHold.serial() > state.sinceSerial && state.secondGenerationSerial == 0) {
+    if (oldestHold.serial > state.sinceSerial && state.secondGenerationSerial == 0) {
       state.secondGenerationSerial = scheduler.lastSerial;
     }
-    return (oldestHold.serial() <= Math.max(state.sinceSerial, state.secondGenerationSerial)
+    return (oldestHold.serial <= Math.max(state.sinceSerial, state.secondGenerationSerial)
             && !state.releasedAges.contains(waiter.owner.getAge()))
         || waiter.lock.getWaiters().stream()
             .noneMatch(

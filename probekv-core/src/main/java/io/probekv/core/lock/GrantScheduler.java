@@ -1,7 +1,5 @@
 package io.probekv.core.lock;
 
-import static io.probekv.core.collection.RecordPool.NONE;
-
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.KeyView;
@@ -13,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +26,7 @@ final class GrantScheduler {
   /** A visit of all contended locks is repeated a millisecond later for each this many. */
   private static final int LOCKS_PER_VISIT_DELAY_MS = 100;
 
-  final LockSlots slots = new LockSlots();
-  final HoldSlots holds = slots.holds;
+  final LockIndex locks = new LockIndex();
   final Set<Lock> contendedLocks = new LinkedHashSet<>();
   final Map<TxnId, LockOwner> waitingOwners = new HashMap<>();
   Consumer<LockOwner> handoverListener = owner -> {};
@@ -51,8 +49,8 @@ final class GrantScheduler {
       cancelled.forEach(this::removeWaiter);
     }
     // An owner's holds are linked newest first.
-    while (owner.hasHolds() && holds.getSerial(owner.firstHoldId) > serial) {
-      releaseHold(owner.firstHoldId, owner);
+    while (owner.firstHold != null && owner.firstHold.serial > serial) {
+      releaseHold(owner.firstHold);
     }
     if (cancelled != null) {
       cancelled.forEach(waiter -> grantWaiters(waiter.lock));
@@ -60,15 +58,15 @@ final class GrantScheduler {
   }
 
   void releaseLock(LockOwner owner, Key key) {
-    int holdId = holds.findHold(slots.findSlot(key), owner);
-    if (holdId != NONE) {
-      releaseHold(holdId, owner);
+    Hold hold = findHold(owner, key);
+    if (hold != null) {
+      releaseHold(hold);
     }
   }
 
-  @Nullable Lock findLock(KeyView key) {
-    int lockId = slots.findSlot(key);
-    return lockId == NONE ? null : slots.inflateSlot(lockId);
+  @Nullable Hold findHold(LockOwner owner, KeyView key) {
+    Lock lock = locks.findLock(key);
+    return lock == null ? null : lock.findHold(owner);
   }
 
   long getMinVisitIntervalMs() {
@@ -153,22 +151,21 @@ final class GrantScheduler {
         .forEach(waiter -> inheritAge(waiter, InheritedAge.NONE));
   }
 
-  private void releaseHold(int holdId, LockOwner owner) {
+  private void releaseHold(Hold hold) {
     loop.recordKeyWork(1);
-    int lockId = holds.getLockId(holdId);
-    Lock contended = slots.findContended(lockId);
-    if (contended == null) {
-      holds.removeHold(holdId, owner);
-      removeIfUnused(lockId);
+    Lock lock = hold.lock;
+    if (lock.queue == null) {
+      lock.removeHold(hold);
+      locks.removeIfUnused(lock);
       return;
     }
-    policy.recordRelease(contended, holds.copyHold(holdId));
-    holds.removeHold(holdId, owner);
-    if (!contended.isHeld()) {
-      contended.requireQueue().recordHandover(loop.getMonotonicMicros());
-      contended.requireQueue().lastFreeSerial = lastSerial;
+    policy.recordRelease(lock, hold);
+    lock.removeHold(hold);
+    if (!lock.isHeld()) {
+      lock.queue.recordHandover(loop.getMonotonicMicros());
+      lock.queue.lastFreeSerial = lastSerial;
     }
-    grantWaiters(contended);
+    grantWaiters(lock);
   }
 
   AcquireResult requestLock(
@@ -180,34 +177,26 @@ final class GrantScheduler {
       long floor,
       boolean requiresFreeLock) {
     loop.recordKeyWork(1);
-    int lockId = slots.findOrAddSlot(key);
-    if (loop.shouldForceWait()) {
-      slots.inflateSlot(lockId);
-    }
-    int holdId = holds.findHold(lockId, owner);
-    boolean isUpgrade = holdId != NONE;
-    if (isUpgrade && holds.coversMode(holdId, requestedMode)) {
+    Lock lock = locks.findOrAddLock(key);
+    Hold ownHold = lock.findHold(owner);
+    if (ownHold != null && ownHold.coversMode(requestedMode)) {
       return AcquireResult.GRANTED;
     }
-    Lock contended = slots.findContended(lockId);
+    boolean isUpgrade = ownHold != null;
     LockMode mode = isUpgrade ? LockMode.EXCLUSIVE : requestedMode;
-    boolean awaitsFreeLock = requiresFreeLock && !isUpgrade && holds.getHoldCount(lockId) > 0;
-    if (!awaitsFreeLock
-        && (isUpgrade || contended == null || policy.allowsJoin(contended, owner))) {
-      mode = applyEscrow(lockId, key, mode, delta, floor);
+    boolean awaitsFreeLock = requiresFreeLock && !isUpgrade && lock.isHeld();
+    if (!awaitsFreeLock && (isUpgrade || lock.queue == null || policy.allowsJoin(lock, owner))) {
+      mode = applyEscrow(lock, mode, delta, floor);
       if (mode == null) {
-        removeIfUnused(lockId);
+        locks.removeIfUnused(lock);
         return AcquireResult.CONDITION_FAILED;
       }
-      if (holds.isCompatible(lockId, mode, holdId)) {
-        grantHold(lockId, owner, holdId, mode, delta, floor);
-        if (contended != null) {
-          reportHandover(contended, owner);
-        }
+      if (lock.isCompatible(mode, ownHold)) {
+        grantHold(lock, owner, ownHold, mode, delta, floor);
+        reportHandover(lock, owner);
         return AcquireResult.GRANTED;
       }
     }
-    Lock lock = slots.inflateSlot(lockId);
     Waiter waiter =
         new Waiter(owner, lock, waitId, ++lastSerial, loop.getMonotonicMs(), requestedMode);
     waiter.mode = mode;
@@ -219,26 +208,26 @@ final class GrantScheduler {
     return AcquireResult.QUEUED;
   }
 
-  /** Upgrades {@code ownHoldId}, or adds a hold if that is {@code NONE}. It checks nothing. */
+  /** Upgrades {@code ownHold}, or adds a hold if that is null. It checks nothing. */
   void grantHold(
-      int lockId, LockOwner owner, int ownHoldId, LockMode mode, long delta, long floor) {
-    if (ownHoldId == NONE) {
-      holds.addHold(lockId, owner, ++lastSerial, mode, delta, floor);
+      Lock lock, LockOwner owner, @Nullable Hold ownHold, LockMode mode, long delta, long floor) {
+    if (ownHold == null) {
+      lock.addHold(new Hold(lock, owner, ++lastSerial, mode, delta, floor));
     } else {
-      holds.upgradeHold(ownHoldId);
+      lock.upgradeHold(ownHold);
     }
   }
 
   /** Returns the mode that a request needs at this moment, or null if it is an add that fails. */
-  @Nullable LockMode applyEscrow(int lockId, KeyView key, LockMode mode, long delta, long floor) {
-    if (mode != LockMode.ADD || !holds.isCompatible(lockId, mode, NONE)) {
+  @Nullable LockMode applyEscrow(Lock lock, LockMode mode, long delta, long floor) {
+    if (mode != LockMode.ADD || !lock.isCompatible(mode)) {
       return mode;
     }
-    long committedValue = listener.readCounter(key);
+    long committedValue = listener.readCounter(lock.key);
     if (committedValue == LockTable.NO_COUNTER) {
       return LockMode.EXCLUSIVE;
     }
-    return switch (holds.escrow.evaluateAdd(lockId, committedValue, delta, floor)) {
+    return switch (lock.evaluateAdd(committedValue, delta, floor)) {
       case SAFE -> LockMode.ADD;
       case UNDECIDED -> LockMode.EXCLUSIVE;
       case FAILS -> null;
@@ -281,7 +270,7 @@ final class GrantScheduler {
         contendedLocks.remove(lock);
       }
     }
-    removeIfUnused(lock.id);
+    locks.removeIfUnused(lock);
     for (EndedWait ended = endedWaits.poll(); ended != null; ended = endedWaits.poll()) {
       Waiter waiter = ended.waiter();
       if (ended.result() == AcquireResult.GRANTED) {
@@ -298,25 +287,20 @@ final class GrantScheduler {
       return false;
     }
     LockMode mode =
-        applyEscrow(
-            lock.id,
-            lock.key,
-            waiter.isAdd() ? LockMode.ADD : waiter.mode,
-            waiter.delta,
-            waiter.floor);
+        applyEscrow(lock, waiter.isAdd() ? LockMode.ADD : waiter.mode, waiter.delta, waiter.floor);
     if (mode == null) {
       endWait(waiter, AcquireResult.CONDITION_FAILED);
       return true;
     }
-    int holdId = waiter.isUpgrade() ? holds.findHold(lock.id, waiter.owner) : NONE;
-    if (!holds.isCompatible(lock.id, mode, holdId)) {
+    Hold ownHold = waiter.isUpgrade() ? lock.findHold(waiter.owner) : null;
+    if (!lock.isCompatible(mode, ownHold)) {
       if (mode == LockMode.EXCLUSIVE) {
         waiter.mode = mode;
       }
       return false;
     }
     endWait(waiter, AcquireResult.GRANTED);
-    grantHold(lock.id, waiter.owner, holdId, mode, waiter.delta, waiter.floor);
+    grantHold(lock, waiter.owner, ownHold, mode, waiter.delta, waiter.floor);
     if (lock.findWaiter(waiter.owner) != null) {
       upgradeOtherWaiters(lock, waiter.owner);
     }
@@ -325,11 +309,11 @@ final class GrantScheduler {
 
   /** A new holder's other requests for the key must not stay behind waiters that it now blocks. */
   private void upgradeOtherWaiters(Lock lock, LockOwner holder) {
-    int holdId = holds.findHold(lock.id, holder);
+    Hold hold = Objects.requireNonNull(lock.findHold(holder));
     for (Waiter other : lock.listWaiters(next -> next.owner == holder, Integer.MAX_VALUE)) {
       lock.requireQueue().changeTier(other, QueueTier.UPGRADE);
       other.awaitsFreeLock = false;
-      if (holds.coversMode(holdId, other.mode)) {
+      if (hold.coversMode(other.mode)) {
         endWait(other, AcquireResult.GRANTED);
       } else {
         other.mode = LockMode.EXCLUSIVE;
@@ -347,12 +331,6 @@ final class GrantScheduler {
         && !lock.hasManyHolders()
         && newHolder.setFlag(LockOwner.Flag.HANDOVER_PENDING)) {
       handoverListener.accept(newHolder);
-    }
-  }
-
-  private void removeIfUnused(int lockId) {
-    if (lockId != NONE && holds.getHoldCount(lockId) == 0 && slots.findContended(lockId) == null) {
-      slots.removeSlot(lockId);
     }
   }
 }

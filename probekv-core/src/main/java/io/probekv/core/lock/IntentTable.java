@@ -1,7 +1,5 @@
 package io.probekv.core.lock;
 
-import static io.probekv.core.collection.RecordPool.NONE;
-
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
@@ -51,20 +49,20 @@ public final class IntentTable {
     Entry entry = new Entry(new LinkedHashMap<>(), loop.getMonotonicMs() + announcement.ttlMs());
     Entry previous = entries.put(waitKey, entry);
     LockOwner owner = new LockOwner(announcement.txnId(), announcement.age(), announcement.label());
-    HoldSlots holds = scheduler.holds;
+
     LongSet holderHashes = new LongOpenHashSet();
     for (LockIntent intent : announcement.intents()) {
-      Lock lock = scheduler.findLock(intent.key());
+      Lock lock = scheduler.locks.findLock(intent.key());
       if (lock == null || entry.waitersByLock().containsKey(lock)) {
         continue;
       }
-      int ownHoldId = holder == null ? NONE : holds.findHold(lock.id, holder);
-      boolean isUpgrade = ownHoldId != NONE && holds.getMode(ownHoldId) != intent.mode();
+      Hold ownHold = holder == null ? null : lock.findHold(holder);
+      boolean isUpgrade = ownHold != null && ownHold.mode != intent.mode();
       LockMode mode = isUpgrade ? LockMode.EXCLUSIVE : computeMode(lock, intent);
-      if (!holds.isCompatible(lock.id, mode, ownHoldId)) {
+      if (!lock.isCompatible(mode, ownHold)) {
         // A renewed intent keeps its serial, which names its edges.
         Waiter waiter = previous == null ? null : previous.waitersByLock().get(lock);
-        if (!holderHashes.add(holds.getHolderHash(lock.id)) && waiter == null) {
+        if (!holderHashes.add(lock.getHolderHash()) && waiter == null) {
           continue;
         }
         if (waiter == null || waiter.mode != mode || waiter.isUpgrade() != isUpgrade) {
@@ -120,8 +118,7 @@ public final class IntentTable {
     // A request would first load an uncached counter, so a missing value shows no conflict.
     return intent.mode() == LockMode.ADD && scheduler.hasCounter(lock)
         ? Objects.requireNonNullElse(
-            scheduler.applyEscrow(lock.id, lock.key, LockMode.ADD, intent.delta(), intent.floor()),
-            LockMode.ADD)
+            scheduler.applyEscrow(lock, LockMode.ADD, intent.delta(), intent.floor()), LockMode.ADD)
         : intent.mode();
   }
 

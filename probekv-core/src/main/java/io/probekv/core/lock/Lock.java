@@ -1,9 +1,6 @@
 package io.probekv.core.lock;
 
-import static io.probekv.core.collection.RecordPool.NONE;
-
 import io.probekv.protocol.Key;
-import io.probekv.protocol.LockMode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -15,10 +12,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The waiters of one key, and a view of its holders. An uncontended lock is only a slot of {@link
- * LockSlots}. Once the key has neither holders nor waiters, this object stays free for good.
+ * The holders and the waiters of one key. Once the key has neither, this object stays free for
+ * good.
  */
-public final class Lock {
+public final class Lock extends HoldList {
   /**
    * Names a lock in the wait-for graph. It is constant for as long as the lock has waiters or
    * intents, because paths that name one lock differently are not joined.
@@ -34,9 +31,9 @@ public final class Lock {
 
   final Key key;
 
-  private final HoldSlots holds;
+  final int keyHash;
 
-  /** The id of its slot, or {@code NONE} after the removal of that. */
+  /** Its id in the {@link LockIndex}, or 0 after its removal. */
   int id;
 
   @Nullable WaitQueue queue;
@@ -46,34 +43,19 @@ public final class Lock {
 
   private @Nullable Vertex vertex;
 
-  Lock(HoldSlots holds, int id, Key key) {
-    this.holds = holds;
-    this.id = id;
+  Lock(Key key) {
     this.key = key;
+    keyHash = key.hashCode();
   }
 
   public Key getKey() {
     return key;
   }
 
-  public int getHoldCount() {
-    return holds.getHoldCount(id);
-  }
-
-  boolean isHeld() {
-    return getHoldCount() > 0;
-  }
-
-  /** Returns the oldest hold, or null. */
-  public @Nullable Hold findFirstHold() {
-    return copyHold(holds.getFirstHold(id));
-  }
-
   /** Returns the oldest hold of another owner than {@code owner}, or null. */
   @Nullable Hold findFirstHoldOfOther(LockOwner owner) {
-    int holdId = holds.getFirstHold(id);
-    return copyHold(
-        holdId != NONE && holds.getOwner(holdId) == owner ? holds.getNext(holdId) : holdId);
+    Hold hold = findFirstHold();
+    return hold != null && hold.owner == owner ? hold.next : hold;
   }
 
   /** Returns whether it has too many holders to contact each for every waiter. */
@@ -86,9 +68,9 @@ public final class Lock {
    * a lock of this table.
    */
   public boolean hasBlockedLargeReader(LockOwner requester) {
-    int holdId = holds.hasReaders(id) ? holds.getFirstHold(id) : NONE;
-    for (int i = 0; i < MAX_FEW_HOLDERS && holdId != NONE; i++, holdId = holds.getNext(holdId)) {
-      LockOwner reader = holds.getOwner(holdId);
+    Hold hold = hasReaders() ? findFirstHold() : null;
+    for (int i = 0; i < MAX_FEW_HOLDERS && hold != null; i++, hold = hold.next) {
+      LockOwner reader = hold.owner;
       if (reader != requester && reader.hasWaiters() && reader.hasFlag(LockOwner.Flag.LARGE)) {
         return true;
       }
@@ -98,7 +80,8 @@ public final class Lock {
 
   /** Returns whether it has a hold whose serial is at most {@code serial}. */
   public boolean isHeldSince(long serial) {
-    return isHeld() && holds.getSerial(holds.getFirstHold(id)) <= serial;
+    Hold hold = findFirstHold();
+    return hold != null && hold.serial <= serial;
   }
 
   /** The lock must have waiters or intents. */
@@ -134,15 +117,6 @@ public final class Lock {
     return queue == null ? 0 : queue.waiters.size();
   }
 
-  /** Returns a copy of the holds, in grant order. */
-  public List<Hold> listHolds() {
-    List<Hold> copies = new ArrayList<>(getHoldCount());
-    for (int holdId = holds.getFirstHold(id); holdId != NONE; holdId = holds.getNext(holdId)) {
-      copies.add(holds.copyHold(holdId));
-    }
-    return copies;
-  }
-
   /** Returns the first {@code limit} waiters that match {@code filter}, in queue order. */
   public List<Waiter> listWaiters(Predicate<Waiter> filter, int limit) {
     List<Waiter> waiters = new ArrayList<>();
@@ -168,19 +142,6 @@ public final class Lock {
 
   WaitQueue requireQueue() {
     return Objects.requireNonNull(queue, "queue is null: the lock has no waiters");
-  }
-
-  /** Returns whether {@code mode} is compatible with every hold. */
-  boolean isCompatible(LockMode mode) {
-    return holds.isCompatible(id, mode, NONE);
-  }
-
-  public @Nullable Hold findHold(LockOwner owner) {
-    return copyHold(holds.findHold(id, owner));
-  }
-
-  private @Nullable Hold copyHold(int holdId) {
-    return holdId == NONE ? null : holds.copyHold(holdId);
   }
 
   /** Walks the lock's and the owner's lists together, so the shorter one bounds the cost. */

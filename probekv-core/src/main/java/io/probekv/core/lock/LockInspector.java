@@ -26,7 +26,7 @@ public final class LockInspector {
         lock.getWaiterCount(),
         lock.listHolds().stream()
             .limit(MAX_ENTRIES_PER_LIST)
-            .map(hold -> createEntry(hold.owner(), hold.mode(), 0))
+            .map(hold -> createEntry(hold.owner, hold.mode, 0))
             .toList(),
         lock.listWaiters(waiter -> true, MAX_ENTRIES_PER_LIST).stream()
             .map(waiter -> createEntry(waiter.owner, waiter.mode, nowMs - waiter.queuedAtMs))

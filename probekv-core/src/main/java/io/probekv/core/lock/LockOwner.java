@@ -1,13 +1,16 @@
 package io.probekv.core.lock;
 
+import io.probekv.core.collection.TransactionMap;
 import io.probekv.protocol.TxnId;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One transaction's holds and waits in one {@link LockTable}. */
-public class LockOwner {
+public class LockOwner extends TransactionMap.Node {
   /** What the shard knows about the transaction's position in the wait-for graph. */
   public enum Flag {
     /** It was granted a lock that still has waiters, and its coordinator has not been told. */
@@ -26,17 +29,16 @@ public class LockOwner {
     }
   }
 
-  private final TxnId txnId;
   private final long age;
   private final String label;
   private int flags;
   private int waiterCount;
   boolean isFirstRequest;
 
-  /** Its id in the {@link HoldSlots} while it has holds. */
-  int id;
+  /** Distinguishes it from the other owners that have holds, while it has any. */
+  long holderHash;
 
-  int firstHoldId;
+  @Nullable Hold firstHold;
   int holdCount;
   @Nullable Waiter firstWaiter;
 
@@ -47,13 +49,9 @@ public class LockOwner {
   private @Nullable Int2ObjectOpenHashMap<Waiter> firstWaitersByWaitId;
 
   public LockOwner(TxnId txnId, long age, String label) {
-    this.txnId = txnId;
+    super(txnId);
     this.age = age;
     this.label = label;
-  }
-
-  public final TxnId getTxnId() {
-    return txnId;
   }
 
   /** Returns the start time of the first attempt; smaller is older. */
@@ -141,6 +139,27 @@ public class LockOwner {
   /** Returns whether it has waiters of over {@code count} waits, which is at least 1. */
   public final boolean hasMoreWaits(int count) {
     return firstWaitersByWaitId != null && firstWaitersByWaitId.size() > count;
+  }
+
+  final void linkHold(Hold hold) {
+    if (holdCount++ == 0) {
+      holderHash = HashCommon.murmurHash3(hold.serial);
+    }
+    hold.nextOfOwner = firstHold;
+    firstHold = hold;
+  }
+
+  final void unlinkHold(Hold hold) {
+    holdCount--;
+    if (firstHold == hold) {
+      firstHold = hold.nextOfOwner;
+      return;
+    }
+    Hold previous = Objects.requireNonNull(firstHold);
+    while (previous.nextOfOwner != hold) {
+      previous = Objects.requireNonNull(previous.nextOfOwner);
+    }
+    previous.nextOfOwner = hold.nextOfOwner;
   }
 
   final void linkWaiter(Waiter waiter) {

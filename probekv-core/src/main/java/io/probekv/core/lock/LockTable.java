@@ -1,7 +1,5 @@
 package io.probekv.core.lock;
 
-import static io.probekv.core.collection.RecordPool.NONE;
-
 import io.probekv.core.collection.LazyLists;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.Decimals;
@@ -23,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * The locks of one shard during one leadership. A release hands the lock directly to the next
  * waiters, in the order that {@link GrantPolicy} describes.
- *
- * <p>A lock and its holds are flat records, so a request that is granted at once allocates nothing.
- * Only a wait, an intent or {@link #findLock} creates a {@link Lock}.
  *
  * <p>Deadlock validation relies on two invariants: no serial is used twice within an epoch, and the
  * mode of a hold or waiter never falls. So a conflict that has ended never exists again.
@@ -49,16 +44,14 @@ public final class LockTable<O extends LockOwner> {
   public static final long CONVOY_DELAY_MS = 25;
 
   private final GrantScheduler scheduler;
-  private final LockSlots slots;
-  private final HoldSlots holds;
+  final LockIndex locks;
   private final IntentTable intents;
   private final long epoch;
 
   @SuppressWarnings("unchecked") // Holds and waiters are created only for owners of type O.
   public LockTable(Loop loop, Listener<O> listener) {
     this.scheduler = new GrantScheduler(loop, (Listener<LockOwner>) listener);
-    this.slots = scheduler.slots;
-    this.holds = scheduler.holds;
+    this.locks = scheduler.locks;
     this.intents = new IntentTable(loop, scheduler);
     this.epoch = loop.getRandom().nextLong();
   }
@@ -90,37 +83,34 @@ public final class LockTable<O extends LockOwner> {
 
   /** Grants a prepared transaction's lock without any check. */
   public void restoreLock(O owner, KeyView key, LockMode mode, long delta, long floor) {
-    int lockId = slots.findOrAddSlot(key);
-    int holdId = holds.findHold(lockId, owner);
-    if (holdId == NONE || !holds.coversMode(holdId, mode)) {
-      scheduler.grantHold(lockId, owner, holdId, mode, delta, floor);
+    Lock lock = locks.findOrAddLock(key);
+    Hold hold = lock.findHold(owner);
+    if (hold == null || !hold.coversMode(mode)) {
+      scheduler.grantHold(lock, owner, hold, mode, delta, floor);
     }
   }
 
   public @Nullable LockMode getHeldMode(LockOwner owner, KeyView key) {
-    int holdId = holds.findHold(slots.findSlot(key), owner);
-    return holdId == NONE ? null : holds.getMode(holdId);
+    Hold hold = scheduler.findHold(owner, key);
+    return hold == null ? null : hold.mode;
   }
 
-  /**
-   * Returns the mode in which {@code owner} holds {@code key}, and gives that hold the nonzero
-   * {@code mark}.
-   */
-  public LockMode markHold(LockOwner owner, KeyView key, long mark) {
-    int holdId = holds.findHold(slots.findSlot(key), owner);
-    if (holdId == NONE) {
+  /** Returns the hold of {@code owner} on {@code key}, and gives it the nonzero {@code mark}. */
+  public Hold markHold(LockOwner owner, KeyView key, int mark) {
+    Hold hold = scheduler.findHold(owner, key);
+    if (hold == null) {
       throw new IllegalStateException(owner.getTxnId() + " does not hold the key " + key.toKey());
     }
-    holds.setMark(holdId, mark);
-    return holds.getMode(holdId);
+    hold.mark = mark;
+    return hold;
   }
 
   /** Returns the keys that {@code owner} holds without {@code mark}, newest first. */
-  public List<Key> listUnmarkedKeys(LockOwner owner, long mark) {
+  public List<Key> listUnmarkedKeys(LockOwner owner, int mark) {
     List<Key> keys = List.of();
-    for (int id = owner.firstHoldId; id != NONE; id = holds.getNextOfOwner(id)) {
-      if (holds.getMark(id) != mark) {
-        keys = LazyLists.appendElement(keys, slots.getKey(holds.getLockId(id)));
+    for (Hold hold = owner.firstHold; hold != null; hold = hold.nextOfOwner) {
+      if (hold.mark != mark) {
+        keys = LazyLists.appendElement(keys, hold.lock.key);
       }
     }
     return keys;
@@ -128,31 +118,33 @@ public final class LockTable<O extends LockOwner> {
 
   /** Passes the locks that {@code owner} holds and that have waiters, newest first. */
   public void forEachContendedLock(LockOwner owner, Consumer<Lock> action) {
-    for (int id = owner.firstHoldId; id != NONE; id = holds.getNextOfOwner(id)) {
-      Lock lock = slots.findContended(holds.getLockId(id));
-      if (lock != null) {
-        action.accept(lock);
+    for (Hold hold = owner.firstHold; hold != null; hold = hold.nextOfOwner) {
+      if (hold.lock.queue != null) {
+        action.accept(hold.lock);
       }
     }
   }
 
   /** Passes each holder of {@code key} whose mode is not {@code SHARED}, in grant order. */
   public void forEachWriter(KeyView key, Consumer<O> action) {
-    for (int id = holds.getFirstHold(slots.findSlot(key)); id != NONE; id = holds.getNext(id)) {
-      if (holds.getMode(id) != LockMode.SHARED) {
-        action.accept(castOwner(holds.getOwner(id)));
+    Lock lock = findLock(key);
+    for (Hold hold = lock == null ? null : lock.findFirstHold(); hold != null; hold = hold.next) {
+      if (hold.mode != LockMode.SHARED) {
+        action.accept(castOwner(hold.owner));
       }
     }
   }
 
   /** Returns whether {@code key} has a holder or a waiter. */
   public boolean isLocked(KeyView key) {
-    return slots.findSlot(key) != NONE;
+    return findLock(key) != null;
   }
 
-  /** Returns whether the pending credits or debits of {@code key} exceed {@code magnitude}. */
-  public boolean hasPendingSumBeyond(KeyView key, long magnitude) {
-    return holds.escrow.hasSumBeyond(slots.findSlot(key), magnitude);
+  /**
+   * Loads where a lookup of {@code keyHash} starts into the CPU's cache. The result is meaningless.
+   */
+  public int prefetchKey(int keyHash) {
+    return locks.prefetchCell(keyHash);
   }
 
   /** Cancels the waits of {@code owner} and releases its locks. */
@@ -195,7 +187,7 @@ public final class LockTable<O extends LockOwner> {
   public void tick() {
     scheduler.tick();
     intents.removeExpiredIntents();
-    slots.trimMemory();
+    locks.trimMemory();
   }
 
   /**
@@ -234,9 +226,9 @@ public final class LockTable<O extends LockOwner> {
     return scheduler.lastSerial;
   }
 
-  /** Returns null if {@code key} is not locked. Otherwise it may allocate the result. */
+  /** Returns null if {@code key} has neither a holder nor a waiter. */
   public @Nullable Lock findLock(KeyView key) {
-    return scheduler.findLock(key);
+    return locks.findLock(key);
   }
 
   public boolean hasContendedLocks() {
@@ -245,7 +237,8 @@ public final class LockTable<O extends LockOwner> {
 
   /** Returns the lock of {@code key} if it has waiters. */
   public @Nullable Lock findContendedLock(KeyView key) {
-    return hasContendedLocks() ? slots.findContended(slots.findSlot(key)) : null;
+    Lock lock = hasContendedLocks() ? findLock(key) : null;
+    return lock == null || lock.queue == null ? null : lock;
   }
 
   public @Nullable LockOwner findWaitingOwner(TxnId txnId) {
@@ -258,10 +251,12 @@ public final class LockTable<O extends LockOwner> {
 
   /** Returns the locks that have waiters or intents, in an order that is constant while they do. */
   public List<Lock> listAwaitedLocks() {
-    List<Lock> locks = new ArrayList<>(getContendedLocks());
-    getIntents().getLocks().stream().filter(lock -> lock.getWaiterCount() == 0).forEach(locks::add);
-    locks.sort(Comparator.comparingLong(lock -> lock.getVertex().serial()));
-    return locks;
+    List<Lock> awaited = new ArrayList<>(getContendedLocks());
+    getIntents().getLocks().stream()
+        .filter(lock -> lock.getWaiterCount() == 0)
+        .forEach(awaited::add);
+    awaited.sort(Comparator.comparingLong(lock -> lock.getVertex().serial()));
+    return awaited;
   }
 
   /** Returns every lock. */
@@ -274,11 +269,7 @@ public final class LockTable<O extends LockOwner> {
     Stream<Lock> contended =
         scheduler.contendedLocks.stream()
             .sorted(Comparator.comparingInt(Lock::getWaiterCount).reversed());
-    Stream<Lock> uncontended =
-        slots
-            .streamIds()
-            .filter(id -> slots.findContended(id) == null)
-            .mapToObj(slots::inflateSlot);
+    Stream<Lock> uncontended = locks.streamLocks().filter(lock -> lock.queue == null);
     return Stream.concat(contended, uncontended).limit(limit).toList();
   }
 

@@ -12,7 +12,6 @@ import io.probekv.core.shard.environment.ShardEnvironment;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.read.SnapshotPins;
 import io.probekv.core.shard.report.ContentionSampler;
-import io.probekv.core.shard.state.CommandPrefetcher;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.snapshot.SnapshotLayers;
@@ -21,7 +20,6 @@ import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
-import io.probekv.protocol.WriteList;
 import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.control.StandbyControl;
 import io.probekv.protocol.peer.CoordinatorMessage;
@@ -54,7 +52,7 @@ public final class Shard implements StateMachine {
   private final ShardEnvironment environment;
   private final SnapshotPins pins;
   private final ShardState state;
-  private final CommandPrefetcher prefetcher;
+  private final ShardPrefetcher prefetcher;
   private final ReplicatedLog log;
   private final Runnable onClosed;
   private final DeferredMessages deferredMessages;
@@ -75,6 +73,7 @@ public final class Shard implements StateMachine {
       int id,
       ShardEnvironment environment,
       SnapshotPins pins,
+      ShardPrefetcher prefetcher,
       ShardState state,
       ReplicatedLog log,
       ShardActivity activity,
@@ -86,7 +85,7 @@ public final class Shard implements StateMachine {
     this.state = state;
     this.log = log;
     this.onClosed = onClosed;
-    prefetcher = new CommandPrefetcher(state, environment.keyLoader.getPrefetcher());
+    this.prefetcher = prefetcher;
     deferredMessages =
         new DeferredMessages(
             environment.loop,
@@ -199,8 +198,8 @@ public final class Shard implements StateMachine {
     CommandLog.Proposal proposal = leader == null ? null : leader.getLog().takeProposal(index);
     List<ShardCommand> commands =
         proposal == null ? decodeCommands(command) : proposal.getCommands();
-    if (proposal != null) {
-      prefetcher.prefetchCommits(commands);
+    if (leader != null) {
+      prefetcher.prefetchProposal(this, commands);
     }
     for (int i = 0; i < commands.size(); i++) {
       if (commands.get(i) instanceof ShardCommand.Split split) {
@@ -235,7 +234,7 @@ public final class Shard implements StateMachine {
     }
     decodedCommands = ShardCommand.Batch.decodeEntry(command).commands();
     decodedEntry = command;
-    List<Key> keys = prefetcher.findUncachedCounters(decodedCommands);
+    List<Key> keys = prefetcher.findUncachedCounters(state, decodedCommands);
     if (!keys.isEmpty()) {
       state.getData().loadKeys(keys, isComplete -> onLoaded.run());
     }
@@ -316,8 +315,8 @@ public final class Shard implements StateMachine {
     onClosed.run();
   }
 
-  WriteList getPreparedWrites(TxnId txnId) {
-    return state.getTransactions().getPreparedWrites(txnId);
+  ShardState getState() {
+    return state;
   }
 
   int getLeaderId() {

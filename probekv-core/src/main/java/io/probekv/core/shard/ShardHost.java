@@ -10,7 +10,6 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.runtime.TickSchedule;
 import io.probekv.core.shard.data.KeyLoader;
-import io.probekv.core.shard.data.KeyPrefetcher;
 import io.probekv.core.shard.data.ValueTable;
 import io.probekv.core.shard.environment.ShardEnvironment;
 import io.probekv.core.shard.locking.DirectLocker;
@@ -58,7 +57,7 @@ public final class ShardHost {
   private final SnapshotPins pins;
   private final ContentionSampler contention;
   private final SnapshotSpaceMonitor snapshotSpace;
-  private final KeyPrefetcher prefetcher;
+  private final ShardPrefetcher prefetcher;
   private final Int2ObjectLinkedOpenHashMap<Shard> shards = new Int2ObjectLinkedOpenHashMap<>();
   private final TickSchedule tickSchedule = new TickSchedule();
   private long tickCount;
@@ -88,7 +87,7 @@ public final class ShardHost {
             flow,
             shutdownHolders);
     pins = new SnapshotPins(loop, store, environment.readBudget);
-    prefetcher = keyLoader.getPrefetcher();
+    prefetcher = new ShardPrefetcher(keyLoader, this::findShard);
     contention = new ContentionSampler(loop);
     snapshotSpace = new SnapshotSpaceMonitor(environment);
     loop.schedule(TICK_MS, this::tick);
@@ -106,6 +105,7 @@ public final class ShardHost {
             shardId,
             environment,
             pins,
+            prefetcher,
             loadState(shardId),
             log,
             new ShardActivity(shardId, tickSchedule, tickCount * TICK_MS),
@@ -157,27 +157,9 @@ public final class ShardHost {
     return pins.size();
   }
 
-  /**
-   * Loads into the CPU's cache the keys that the shard messages among {@code items} will access. It
-   * has no other effect.
-   */
-  public void prefetchKeys(List<?> items) {
-    for (int i = 0; i < items.size(); i++) {
-      Object item = items.get(i);
-      if (item instanceof ShardMessage.Acquire acquire) {
-        prefetcher.addKeys(acquire.keys());
-      } else if (item instanceof ShardMessage.Prepare prepare) {
-        prefetcher.addWrites(prepare.writes());
-      } else if (item instanceof ShardMessage.Decide decide) {
-        Shard shard = shards.get(decide.shardId());
-        if (shard != null) {
-          prefetcher.addWrites(shard.getPreparedWrites(decide.txnId()));
-        }
-      } else if (item instanceof ShardMessage.ReadSnapshot read) {
-        prefetcher.addKeys(read.keys());
-      }
-    }
-    prefetcher.prefetchKeys();
+  /** Loads what the shard messages among {@code items} will access into the CPU's cache. */
+  public void prefetchMessages(List<?> items) {
+    prefetcher.prefetchMessages(items);
   }
 
   public void handleMessage(int senderId, ShardMessage message) {

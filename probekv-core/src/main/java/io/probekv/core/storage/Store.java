@@ -1,5 +1,6 @@
 package io.probekv.core.storage;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ public interface Store {
   default boolean mayContain(byte[] key) {
     return true;
   }
+
+  /** Loads what {@link #mayContain} needs for these users' keys into the CPU's cache. */
+  default void prefetchKeys(List<byte[]> keys) {}
 
   /**
    * Runs {@code task} at once on another thread, where it may call {@link #get} and {@link

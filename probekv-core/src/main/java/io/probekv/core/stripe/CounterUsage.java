@@ -3,7 +3,6 @@ package io.probekv.core.stripe;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.cluster.ClusterMap;
-import io.probekv.protocol.stripe.StripedCounter;
 
 /**
  * The recent use of one counter at its base leader, and the stripes that it justifies. A counter is
@@ -31,6 +30,7 @@ final class CounterUsage {
   private static final int RESERVE_DEBIT_COUNT = 4;
 
   private static final long MIN_PERIOD_MS = 100;
+  private static final long MAX_EMPTY_PERIOD_MS = 1000;
   private static final long MIN_OBSERVATION_MS = 2000;
   private static final long IDLE_MS = 60_000;
 
@@ -59,6 +59,7 @@ final class CounterUsage {
 
   // Of the current period. The amounts are doubles so that no add can overflow them.
   private long periodStartMs;
+  private long hintedIncarnation;
   private int creditCount;
   private int lockCount;
   private int snapshotCount;
@@ -87,15 +88,30 @@ final class CounterUsage {
     snapshotCount++;
   }
 
-  void recordAdd(long delta, long floor) {
-    if (StripedCounter.canAddToStripe(delta, floor)) {
-      creditCount++;
-    } else {
-      double debit = Math.max(0, -(double) delta);
-      debitSum += debit;
-      largestDebit = Math.max(largestDebit, debit);
-      highestFloor = Math.max(highestFloor, floor);
-    }
+  void recordCredits(int count) {
+    creditCount += count;
+  }
+
+  /** Takes an add that cannot go to a stripe. */
+  void recordDebit(long delta, long floor) {
+    double debit = Math.max(0, -(double) delta);
+    debitSum += debit;
+    largestDebit = Math.max(largestDebit, debit);
+    highestFloor = Math.max(highestFloor, floor);
+  }
+
+  /** Returns false if the coordinator with {@code incarnation} got this period's latest hint. */
+  boolean tryRecordHint(long incarnation) {
+    boolean isNew = hintedIncarnation != incarnation;
+    hintedIncarnation = incarnation;
+    return isNew;
+  }
+
+  /** Returns whether the current period of a plain key may go on, because it has seen nothing. */
+  boolean canSkipReview(long nowMs) {
+    return creditCount + lockCount + snapshotCount + targetCount + announcedCount == 0
+        && !hasFloor()
+        && nowMs - periodStartMs < MAX_EMPTY_PERIOD_MS;
   }
 
   void recordAnnouncement(int stripeCount) {
@@ -174,6 +190,7 @@ final class CounterUsage {
     lastCreditMs = creditCount > 0 ? nowMs : lastCreditMs;
     periodStartMs = nowMs;
     isSettling = false;
+    hintedIncarnation = 0;
     creditCount = 0;
     lockCount = 0;
     snapshotCount = 0;

@@ -11,8 +11,6 @@ import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.protocol.stripe.StripedCounter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +33,7 @@ public final class StripeHints {
   private static final long LEASE_MS_PER_SERVER = 50;
 
   private static final long RENEWAL_RETRY_MS = 250;
+  private static final int MAX_PREFETCHED_WRITES = 16;
 
   /** Bounds the search for a participant that has a stripe. */
   private static final int MAX_CANDIDATE_SHARDS = 4;
@@ -61,12 +60,10 @@ public final class StripeHints {
   /** Of two keys with one hash, only the later has a hint. */
   private final Int2ObjectOpenHashMap<Hint> hintsByKeyHash = new Int2ObjectOpenHashMap<>();
 
-  private final WriteList.Builder routedWrites = new WriteList.Builder();
-
-  // For the commit that is being routed: the shards of its first writes, which take part anyway,
-  // and the hint of each write that may go to a stripe.
-  private final List<ShardInfo> candidateShards = new ArrayList<>(MAX_CANDIDATE_SHARDS);
-  private final List<@Nullable Hint> usableHints = new ArrayList<>();
+  // For the commit that is being routed: the slots of its first shards, which take part anyway.
+  private final int[] candidateFirstSlots = new int[MAX_CANDIDATE_SHARDS];
+  private final int[] candidateEndSlots = new int[MAX_CANDIDATE_SHARDS];
+  private int candidateCount;
 
   /** The hints of all loops take at most an eighth of the server's {@code budgetBytes}. */
   public StripeHints(
@@ -99,8 +96,11 @@ public final class StripeHints {
       if (hintsByKeyHash.size() >= maxHintCount) {
         hintsByKeyHash.clear();
       }
-      Hint hint = new Hint(message.key());
-      hintsByKeyHash.put(message.key().getKeyHash(), hint);
+      Hint hint = findHint(message.key());
+      if (hint == null) {
+        hint = new Hint(message.key());
+        hintsByKeyHash.put(message.key().getKeyHash(), hint);
+      }
       long leaseMs = computeLeaseMs(router.getClusterMap());
       hint.stripeCount = message.stripeCount();
       hint.expiryMs = loop.getMonotonicMs() + leaseMs;
@@ -121,6 +121,16 @@ public final class StripeHints {
     return hintsByKeyHash.containsKey(keyHash);
   }
 
+  /** Loads the hints for {@code writes} into the CPU's cache, and returns a meaningless sum. */
+  public int prefetchHints(WriteList writes) {
+    int sum = 0;
+    for (int i = 0; i < Math.min(writes.size(), MAX_PREFETCHED_WRITES); i++) {
+      Hint hint = writes.locksAsAdd(i) ? hintsByKeyHash.get(writes.getKeyHash(i)) : null;
+      sum += hint == null ? 0 : hint.key.getKeyLength();
+    }
+    return sum;
+  }
+
   /** Returns whether {@code key} may be a striped counter. */
   public boolean hasHint(KeyView key) {
     return findHint(key) != null;
@@ -134,30 +144,24 @@ public final class StripeHints {
     if (hintsByKeyHash.isEmpty()) {
       return writes;
     }
-    candidateShards.clear();
-    usableHints.clear();
-    boolean hasMovableAdd = false;
+    candidateCount = 0;
+    @Nullable Hint[] usableHints = new Hint[writes.size()];
     for (cursor.reset(writes); cursor.next(); ) {
       Hint hint = findUsableHint(cursor, baseKeys);
-      usableHints.add(hint);
-      hasMovableAdd |= hint != null;
       if (hint == null) {
         addCandidate(cursor.getSlot());
-      }
-    }
-    if (!hasMovableAdd) {
-      return writes;
-    }
-    for (cursor.reset(writes); cursor.next(); ) {
-      Hint hint = usableHints.get(cursor.getIndex());
-      if (hint == null) {
-        routedWrites.appendCopy(cursor);
       } else {
-        routedWrites.appendAddWithSlot(
-            hint.key, chooseStripeIndex(hint), cursor.getDelta(), cursor.getFloor());
+        usableHints[cursor.getIndex()] = hint;
       }
     }
-    return routedWrites.build();
+    WriteList.StripeEditor editor = new WriteList.StripeEditor(writes);
+    for (int i = 0; i < usableHints.length; i++) {
+      Hint hint = usableHints[i];
+      if (hint != null) {
+        editor.setStripe(i, hint.key, chooseStripeIndex(hint));
+      }
+    }
+    return editor.build();
   }
 
   private @Nullable Hint findHint(KeyView key) {
@@ -186,13 +190,14 @@ public final class StripeHints {
         loop.send(leaderId, new StripeMessage.QueryStripes(shardId, loop.getLoopIndex(), hint.key));
       }
     }
-    return nowMs < hint.expiryMs && !baseKeys.contains(hint.key) ? hint : null;
+    return nowMs < hint.expiryMs && (baseKeys.isEmpty() || !baseKeys.contains(hint.key))
+        ? hint
+        : null;
   }
 
   private int chooseStripeIndex(Hint hint) {
-    for (int i = 0; i < candidateShards.size(); i++) {
-      ShardInfo shard = candidateShards.get(i);
-      int index = hint.key.findLowestStripeIndex(shard.firstSlot(), shard.endSlot());
+    for (int i = 0; i < candidateCount; i++) {
+      int index = hint.key.findLowestStripeIndex(candidateFirstSlots[i], candidateEndSlots[i]);
       if (index <= hint.stripeCount) {
         return index;
       }
@@ -213,13 +218,15 @@ public final class StripeHints {
   }
 
   private void addCandidate(int slot) {
-    for (int i = 0; i < candidateShards.size(); i++) {
-      if (candidateShards.get(i).containsSlot(slot)) {
+    for (int i = 0; i < candidateCount; i++) {
+      if (candidateFirstSlots[i] <= slot && slot < candidateEndSlots[i]) {
         return;
       }
     }
-    if (candidateShards.size() < MAX_CANDIDATE_SHARDS) {
-      candidateShards.add(findShard(slot));
+    if (candidateCount < MAX_CANDIDATE_SHARDS) {
+      ShardInfo shard = findShard(slot);
+      candidateFirstSlots[candidateCount] = shard.firstSlot();
+      candidateEndSlots[candidateCount++] = shard.endSlot();
     }
   }
 

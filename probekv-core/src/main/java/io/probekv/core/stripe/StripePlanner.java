@@ -41,8 +41,8 @@ public final class StripePlanner {
   private static final int MAX_FAILED_REQUESTS = 15;
 
   /**
-   * One in this many adds sends a hint, or starts tracking its key if it is a credit. The gaps are
-   * random, because a fixed one would always miss some keys of a repeating order.
+   * One in this many credits counts for all of them, and may send a hint or start tracking its key.
+   * The gaps are random, because a fixed one would always miss some keys of a repeating order.
    */
   private static final int SAMPLE_PERIOD = 7;
 
@@ -106,18 +106,25 @@ public final class StripePlanner {
     if (key.isStripe()) {
       return;
     }
-    boolean isSampled = --addsUntilSample == 0;
-    addsUntilSample = isSampled ? loop.getRandom().nextInt(1, 2 * SAMPLE_PERIOD) : addsUntilSample;
+    if (!StripedCounter.canAddToStripe(delta, floor)) {
+      CounterUsage usage = usageByKey.findValue(key);
+      if (usage != null) {
+        usage.recordDebit(delta, floor);
+      }
+    } else if (--addsUntilSample == 0) {
+      addsUntilSample = loop.getRandom().nextInt(1, 2 * SAMPLE_PERIOD);
+      recordSampledCredit(txnId, key);
+    }
+  }
+
+  private void recordSampledCredit(TxnId txnId, KeyView key) {
     CounterUsage usage = usageByKey.findValue(key);
     if (usage != null) {
-      usage.recordAdd(delta, floor);
-      if (isSampled && usage.announcedCount > 0) {
+      usage.recordCredits(SAMPLE_PERIOD);
+      if (usage.announcedCount > 0 && usage.tryRecordHint(txnId.incarnation())) {
         sendHint(txnId.serverId(), txnId.loopIndex(), key.toKey());
       }
-    } else if (isSampled
-        && StripedCounter.canAddToStripe(delta, floor)
-        && usageByKey.size() < MAX_TRACKED_KEY_COUNT
-        && key.getKeyLength() <= MAX_KEY_BYTES) {
+    } else if (usageByKey.size() < MAX_TRACKED_KEY_COUNT && key.getKeyLength() <= MAX_KEY_BYTES) {
       startTracking(key.toKey());
     }
   }
@@ -162,6 +169,9 @@ public final class StripePlanner {
   private boolean reviewCounter(Key key, CounterUsage usage) {
     long nowMs = loop.getMonotonicMs();
     int stripeCount = stripeCounts.getOrDefault(key, 0);
+    if (stripeCount == 0 && usage.canSkipReview(nowMs)) {
+      return true;
+    }
     OptionalLong baseValue = usage.hasFloor() ? readBaseValue.apply(key) : OptionalLong.empty();
     boolean isBaseValueNearFloor =
         baseValue.isPresent() && usage.isNearFloor(baseValue.getAsLong(), nowMs);

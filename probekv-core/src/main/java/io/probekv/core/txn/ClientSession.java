@@ -6,6 +6,7 @@ import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.lifecycle.ReplySink;
 import io.probekv.core.txn.lifecycle.Session;
 import io.probekv.core.txn.lifecycle.Transaction;
+import io.probekv.core.txn.lifecycle.TransactionPrefetcher;
 import io.probekv.core.txn.lifecycle.TransactionTable;
 import io.probekv.core.txn.read.LockingRead;
 import io.probekv.core.txn.read.ScanRead;
@@ -20,6 +21,7 @@ import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.feed.WallClockSample;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,10 @@ public final class ClientSession extends Session {
   /** The highest difference between the cluster's time and the monotonic clock so far. */
   private long clockOffsetMicros = Long.MIN_VALUE / 2;
 
+  /** Keeps the compiler from dropping the prefetching loads. */
+  @SuppressWarnings("UnusedVariable")
+  private int touchedSum;
+
   ClientSession(
       TransactionTable table,
       BiConsumer<TxnRequest.TryLock, Consumer<Reply>> localShards,
@@ -51,6 +57,24 @@ public final class ClientSession extends Session {
 
   public void handleRequest(long requestId, TxnRequest request) {
     handleRequest(requestId, request, this);
+  }
+
+  /** Loads what {@code requests} will access into the CPU's cache. It has no other effect. */
+  public void prefetchRequests(List<?> requests) {
+    TransactionPrefetcher prefetcher = new TransactionPrefetcher(requests.size());
+    for (int i = 0; i < requests.size(); i++) {
+      if (requests.get(i) instanceof TxnRequest.Commit commit) {
+        prefetcher.addTransaction(findTransaction(commit.handle()));
+      } else if (requests.get(i) instanceof TxnRequest.Read read && read.begin() == null) {
+        prefetcher.addTransaction(findTransaction(read.handle()));
+      }
+    }
+    touchedSum = prefetcher.prefetchTransactions();
+    for (int i = 0; i < requests.size(); i++) {
+      if (requests.get(i) instanceof TxnRequest.Commit commit) {
+        touchedSum += context.stripeHints().prefetchHints(commit.writes());
+      }
+    }
   }
 
   /** Handles a client's request, or a step of an {@link Execution}, and replies to {@code sink}. */

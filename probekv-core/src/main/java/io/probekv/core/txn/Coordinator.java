@@ -12,6 +12,7 @@ import io.probekv.core.txn.lifecycle.ProgressMonitor;
 import io.probekv.core.txn.lifecycle.ReplySink;
 import io.probekv.core.txn.lifecycle.ResponseHandler;
 import io.probekv.core.txn.lifecycle.Transaction;
+import io.probekv.core.txn.lifecycle.TransactionPrefetcher;
 import io.probekv.core.txn.lifecycle.TransactionTable;
 import io.probekv.core.txn.stripe.Restriper;
 import io.probekv.protocol.DeadlockCycle;
@@ -53,6 +54,10 @@ public final class Coordinator {
   private final Restriper restriper;
   private final BiConsumer<TxnRequest.TryLock, Consumer<Reply>> localShards;
   private final OperationDigest operationDigest = new OperationDigest();
+
+  /** Keeps the compiler from dropping the prefetching loads. */
+  @SuppressWarnings("UnusedVariable")
+  private int touchedSum;
 
   /** {@code localShards} answers a direct lock request from the shards of this loop. */
   public Coordinator(
@@ -149,8 +154,27 @@ public final class Coordinator {
             "server " + context.loop().getServerId() + " " + description));
   }
 
+  /** Loads what the responses among {@code items} will access into the CPU's cache. */
+  public void prefetchMessages(List<?> items) {
+    TransactionPrefetcher prefetcher = new TransactionPrefetcher(items.size());
+    for (int i = 0; i < items.size(); i++) {
+
+      if (items.get(i) instanceof CoordinatorMessage.Voted voted) {
+        prefetcher.addTransaction(table.findTransaction(voted.txnId()));
+      } else if (items.get(i) instanceof CoordinatorMessage.Granted granted) {
+        prefetcher.addTransaction(table.findTransaction(granted.txnId()));
+      }
+    }
+    touchedSum = prefetcher.prefetchTransactions();
+  }
+
   public void handleMessage(int senderId, CoordinatorMessage message) {
-    if (message instanceof CoordinatorMessage.ShardLocation location) {
+    // The frequent messages are tested first, and by their classes; see Node.handleMessage.
+    if (message instanceof CoordinatorMessage.Voted voted) {
+      responseHandler.handleLockResponse(senderId, voted);
+    } else if (message instanceof CoordinatorMessage.Granted granted) {
+      responseHandler.handleLockResponse(senderId, granted);
+    } else if (message instanceof CoordinatorMessage.ShardLocation location) {
       if (context.links().handleLocation(senderId, location)) {
         progressMonitor.checkAllTransactions();
       }

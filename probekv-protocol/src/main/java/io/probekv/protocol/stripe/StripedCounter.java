@@ -72,6 +72,13 @@ public record StripedCounter(long baseValue, int stripeCount, EpochSums epochSum
     return (long) LONG.get(buffer, offset);
   }
 
+  /** Returns the {@code stripeCount} of the encoded counter at {@code offset}. */
+  public static int readStripeCount(byte[] buffer, int offset) {
+    int countOffset = offset + Long.BYTES;
+    return (buffer[countOffset] << Byte.SIZE | (buffer[countOffset + 1] & 0xFF))
+        & (EPOCH_SUMS_FLAG - 1);
+  }
+
   /** Omits the sums if there are none, which gives the layout of cluster version 1. */
   public byte[] encodeValue() {
     boolean hasSums = !epochSums.isEmpty();

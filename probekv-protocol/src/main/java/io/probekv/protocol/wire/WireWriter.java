@@ -98,11 +98,16 @@ public final class WireWriter {
 
   /** Writes the bytes of {@code key} as those of stripe {@code stripeIndex}. */
   public void writeKey(KeyView key, int stripeIndex) {
+    writeKeyHeader(key.getKeyLength(), stripeIndex);
+    writeRaw(key.getKeyBuffer(), key.getKeyOffset(), key.getKeyLength());
+  }
+
+  /** Writes what precedes the bytes of a key. */
+  public void writeKeyHeader(int keyLength, int stripeIndex) {
     if (stripeIndex != 0) {
       writeVarInt(WireReader.STRIPE_MARKER + stripeIndex);
     }
-    writeVarInt(key.getKeyLength());
-    writeRaw(key.getKeyBuffer(), key.getKeyOffset(), key.getKeyLength());
+    writeVarInt(keyLength);
   }
 
   public void writeString(String value) {

@@ -31,6 +31,7 @@ import io.probekv.server.loop.ServerLoop;
 import io.probekv.transport.Addresses;
 import io.probekv.transport.FrameWriter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -50,6 +51,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final int MAX_REQUESTS_PER_TURN = 2048;
   private static final int MAX_INPUT_BYTES_PER_TURN = 256 << 10;
   private static final int MAX_URGENT_FRAME_BYTES = 4 << 10;
+  private static final int MAX_GROUP_REQUEST_COUNT = 32;
+  private static final int MAX_GROUP_BYTES = 16 << 10;
 
   /**
    * One byte of a list can become 50 bytes of heap. A commit has operations, grants and their keys.
@@ -73,6 +76,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final Reply PAGE_REFUSAL =
       Reply.Failure.of(ErrorCode.OVERLOADED, "too many pages of the change feed are unread");
 
+  /** A request, or else the {@code refusal} of input that is none. */
+  private record DecodedRequest(
+      long requestId, @Nullable Request request, int sizeBytes, @Nullable Runnable refusal) {}
+
   private final LoopContext context;
   private final Channel channel;
   private final AccessGuard guard;
@@ -87,6 +94,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final FlushScheduler flusher;
   private final RefusalPause refusalPause = new RefusalPause();
   private final ArrayDeque<WireReader> frames = new ArrayDeque<>();
+
+  /** The requests that precede {@link #frames}. */
+  private final ArrayDeque<DecodedRequest> decodedRequests = new ArrayDeque<>();
+
   private final Runnable turnEndTask = this::finishTurn;
   private final Runnable inputTask = this::processFrames;
   private @Nullable ClientSession session;
@@ -187,7 +198,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private void processUrgentFrame(WireReader input) {
     scheduleTurnEnd();
     while (input.hasRemaining() && acceptsRequest()) {
-      processRequest(input);
+      processRequest(decodeRequest(input));
     }
     if (input.hasRemaining() && channel.isActive()) {
       queueFrame(input);
@@ -208,7 +219,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext unused) {
-    frames.clear();
+    discardInput();
     recordBufferUsage();
     if (session != null) {
       FatalErrors.runOrHalt(session::close);
@@ -240,53 +251,92 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     context.beginTurn();
     scheduleTurnEnd();
     isInputScheduled = false;
-    while (!frames.isEmpty() && acceptsRequest()) {
-      if (frames.getFirst().hasRemaining()) {
-        processRequest(frames.getFirst());
-        context.getLoop().yieldToUrgentWork();
+    while (hasQueuedInput() && acceptsRequest()) {
+      if (decodedRequests.isEmpty()) {
+        decodeGroup();
       } else {
-        frames.removeFirst();
+        processRequest(decodedRequests.remove());
+        context.getLoop().yieldToUrgentWork();
       }
     }
-    channel.config().setAutoRead(frames.isEmpty() && !isPaused);
+    channel.config().setAutoRead(!hasQueuedInput() && !isPaused);
   }
 
-  private void processRequest(WireReader input) {
+  private boolean hasQueuedInput() {
+    return !frames.isEmpty() || !decodedRequests.isEmpty();
+  }
+
+  private void discardInput() {
+    frames.clear();
+    decodedRequests.clear();
+  }
+
+  /** Decodes several requests ahead, so that the cache misses of their transactions overlap. */
+  private void decodeGroup() {
+    List<Request> requests = new ArrayList<>(MAX_GROUP_REQUEST_COUNT);
+    int byteCount = 0;
+    while (!frames.isEmpty()
+        && requests.size() < MAX_GROUP_REQUEST_COUNT
+        && byteCount < MAX_GROUP_BYTES) {
+      if (!frames.getFirst().hasRemaining()) {
+        frames.removeFirst();
+        continue;
+      }
+      DecodedRequest decoded = decodeRequest(frames.getFirst());
+      decodedRequests.add(decoded);
+      if (decoded.request() == null) {
+        break;
+      }
+      requests.add(decoded.request());
+      byteCount += decoded.sizeBytes();
+    }
+    if (session != null && requests.size() > 1) {
+      session.prefetchRequests(requests);
+    }
+  }
+
+  private DecodedRequest decodeRequest(WireReader input) {
     int startPosition = input.getPosition();
     long requestId = Handshake.REFUSAL_REQUEST_ID;
-    Request request;
     input.limitElements(MAX_REQUEST_ELEMENTS);
     try {
       requestId = input.readVarLong();
-      request = readRequest(input, context.getRequestVersion());
+      Request request = readRequest(input, context.getRequestVersion());
+      return new DecodedRequest(requestId, request, input.getPosition() - startPosition, null);
     } catch (UnsupportedVersionException e) {
       // Its envelope has been consumed, so the connection's other requests can go on.
-      sendReply(requestId, Reply.Failure.of(ErrorCode.ERR, String.valueOf(e.getMessage())));
-      return;
+      return createRefusal(requestId, String.valueOf(e.getMessage()));
     } catch (MalformedMessageException e) {
-      if (input.hasExceededElementLimit()) {
-        // FrameWriter ends a frame after a request of this size.
-        input.skipBytes(input.getRemainingBytes());
-        sendReply(
-            requestId,
-            Reply.Failure.of(
-                ErrorCode.ERR,
-                "the request exceeds the limit of "
-                    + Limits.MAX_TRANSACTION_KEYS
-                    + " keys: "
-                    + e.getMessage()));
-      } else {
-        refuseInput(e);
-      }
+      // FrameWriter ends a frame after a request that exceeds the limit.
+      input.skipBytes(input.getRemainingBytes());
+      return input.hasExceededElementLimit()
+          ? createRefusal(
+              requestId,
+              "the request exceeds the limit of "
+                  + Limits.MAX_TRANSACTION_KEYS
+                  + " keys: "
+                  + e.getMessage())
+          : new DecodedRequest(requestId, null, 0, () -> refuseInput(e));
+    }
+  }
+
+  private DecodedRequest createRefusal(long requestId, String message) {
+    return new DecodedRequest(
+        requestId, null, 0, () -> sendReply(requestId, Reply.Failure.of(ErrorCode.ERR, message)));
+  }
+
+  private void processRequest(DecodedRequest decoded) {
+    if (decoded.request() == null) {
+      Objects.requireNonNull(decoded.refusal()).run();
       return;
     }
     turnRequestCount++;
     if (++unansweredRequestCount % MIN_UPLOAD_REQUEST_COUNT == 0) {
       reportUploadProgress();
     }
-    refusalPause.recordRequest(requestId, input.getPosition() - startPosition);
+    refusalPause.recordRequest(decoded.requestId(), decoded.sizeBytes());
     try {
-      dispatchRequest(requestId, request);
+      dispatchRequest(decoded.requestId(), decoded.request());
     } catch (RuntimeException | Error e) {
       FatalErrors.haltProcess(e);
     }
@@ -415,7 +465,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void refuseConnection(Reply.Failure refusal) {
-    frames.clear();
+    discardInput();
     writeReply(writer, Handshake.REFUSAL_REQUEST_ID, refusal);
     writer.flush();
     ChannelErrors.closeWithWarning(channel, refusal.message());
@@ -494,7 +544,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     turnRequestCount = 0;
     turnInputBytes = 0;
     recordBufferUsage();
-    boolean hasInput = !frames.isEmpty() || !channel.config().isAutoRead();
+    boolean hasInput = hasQueuedInput() || !channel.config().isAutoRead();
     if (hasInput && !isPaused && channel.isWritable()) {
       scheduleInput();
     }
@@ -538,6 +588,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     long byteCount = incompleteFrameBytes + countUnsentBytes(channel);
     for (WireReader frame : frames) {
       byteCount += frame.getRemainingBytes();
+    }
+    for (DecodedRequest decoded : decodedRequests) {
+      byteCount += decoded.sizeBytes();
     }
     context.getBufferBudget().recordUsage(channel, channel.isActive() ? byteCount : 0);
   }

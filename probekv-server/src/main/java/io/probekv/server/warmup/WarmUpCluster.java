@@ -111,7 +111,11 @@ final class WarmUpCluster {
                 true,
                 newMap -> {}));
     loop.attachReceiver(node::handleMessage);
-    loop.attachPrefetcher(node.getShardHost()::prefetchKeys);
+    loop.attachPrefetcher(
+        items -> {
+          node.getShardHost().prefetchMessages(items);
+          node.getCoordinator().prefetchMessages(items);
+        });
     node.getReplicaHost().disableElectionLog();
     node.start();
     new WarmUpClient(loop, node.getCoordinator(), onCommitted).startTransactions();

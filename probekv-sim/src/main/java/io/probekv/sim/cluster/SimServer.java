@@ -240,7 +240,12 @@ public final class SimServer {
     for (SimLoop loop : process.getLoops()) {
       Node node = nodes.get(loop.getLoopIndex());
       loop.submitTask(node::start);
-      loop.setMessageHandler(node::handleMessage);
+      loop.setMessageHandler(
+          (senderId, message) -> {
+            node.getShardHost().prefetchMessages(List.of(message));
+            node.getCoordinator().prefetchMessages(List.of(message));
+            node.handleMessage(senderId, message);
+          });
     }
   }
 

@@ -9,6 +9,7 @@ import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.client.SimClient;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,6 +112,7 @@ final class ClientLink implements SimClient.Link {
       session = node.getCoordinator().openSession(this::sendReply);
     }
     if (request instanceof TxnRequest txnRequest) {
+      session.prefetchRequests(List.of(txnRequest));
       session.handleRequest(requestId, txnRequest);
     } else {
       node.handleClusterRequest((ClusterRequest) request, reply -> sendReply(requestId, reply));

@@ -473,7 +473,12 @@ final class AcceptLossTest extends TwoShardFixture {
     simulator.runUntil(
         "a new voter",
         30_000,
-        () -> !cluster.findLeaderStatus(2).committedMembership().isMember(coordinator.getId()));
+        () ->
+            cluster.findLeaderStatus(2) != null
+                && !cluster
+                    .findLeaderStatus(2)
+                    .committedMembership()
+                    .isMember(coordinator.getId()));
     assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
     simulator.runForMs(3000);
     SimServer newVoter =

@@ -1,6 +1,7 @@
 package io.probekv.core.shard.commit;
 
 import io.probekv.core.collection.LazyLists;
+import io.probekv.core.lock.Hold;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.replication.LossEpochs;
@@ -46,7 +47,7 @@ final class PrepareBuilder {
   private final WriteList.Builder output = new WriteList.Builder();
 
   // Of the current request. The mark identifies the holds of its written keys.
-  private long mark;
+  private int mark;
   private boolean hasExclusiveAdd;
   private boolean hasTtl;
   private boolean changesStripes;
@@ -64,7 +65,7 @@ final class PrepareBuilder {
    * stripes, or else those on which an omitted range check could be false.
    */
   List<Key> inspectWrites(ShardTransaction transaction, ShardMessage.Prepare request) {
-    mark++;
+    mark = transaction.allocateMark();
     hasExclusiveAdd = false;
     hasTtl = false;
     changesStripes = false;
@@ -73,17 +74,16 @@ final class PrepareBuilder {
     List<Key> stripedKeys = List.of();
     List<Key> largeKeys = List.of();
     for (cursor.reset(request.writes()); cursor.next(); ) {
-      LockMode mode = table.markHold(transaction, cursor, mark);
-      if (cursor.isStripeChange() || stripes.isPart(cursor)) {
-        changesStripes |= !cursor.isAdd();
-        if (!stripes.allowsWrite(transaction, cursor, mode)) {
-          stripedKeys = LazyLists.appendElement(stripedKeys, cursor.toKey());
-        }
+      Hold hold = table.markHold(transaction, cursor, mark);
+      LockMode mode = hold.getMode();
+      changesStripes |= cursor.isStripeChange() || (!cursor.isAdd() && stripes.isPart(cursor));
+      if (!stripes.allowsWrite(transaction, cursor, mode)) {
+        stripedKeys = LazyLists.appendElement(stripedKeys, cursor.toKey());
       }
       if (cursor.isAdd()) {
         hasExclusiveAdd |= mode == LockMode.EXCLUSIVE;
         if ((request.omitsRangeChecks() && hasLargeValue(cursor))
-            || hasLargeAndUncheckedAdds(cursor)) {
+            || hasLargeAndUncheckedAdds(hold.getLock())) {
           largeKeys = LazyLists.appendElement(largeKeys, cursor.toKey());
         }
       } else if (cursor.getTtlMs() != 0) {
@@ -199,9 +199,8 @@ final class PrepareBuilder {
   }
 
   /** An earlier leader's prepare has no request, and may have omitted its range checks. */
-  private boolean hasLargeAndUncheckedAdds(KeyView key) {
-    Lock lock = table.hasPendingSumBeyond(key, MAX_SMALL_PENDING_SUM) ? table.findLock(key) : null;
-    return lock != null
+  private static boolean hasLargeAndUncheckedAdds(Lock lock) {
+    return lock.hasPendingSumBeyond(MAX_SMALL_PENDING_SUM)
         && lock.getHoldCount() > 1
         && lock.listHolds().stream()
             .map(hold -> ((ShardTransaction) hold.getOwner()).getRequest())

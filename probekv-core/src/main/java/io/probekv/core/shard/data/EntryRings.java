@@ -48,10 +48,13 @@ final class EntryRings {
     return entry.moveTo(getRing(isResident(address)), getLowBits(address));
   }
 
-  /** Loads the first line of an entry into the CPU's cache. */
+  /** Loads the key of an entry into the CPU's cache. Most resident entries have one line. */
   int touchEntry(int address) {
     SegmentRing ring = getRing(isResident(address));
-    return ring.getSegment(getLowBits(address))[ring.getOffset(getLowBits(address))];
+    byte[] segment = ring.getSegment(getLowBits(address));
+    int offset = ring.getOffset(getLowBits(address));
+    int lastOffset = offset + (isResident(address) ? 0 : TableEntry.LINE_BYTES);
+    return segment[offset] + segment[Math.min(lastOffset, segment.length - 1)];
   }
 
   long getUsedBytes() {

@@ -116,7 +116,7 @@ final class Evictor {
     TableEntry entry = new TableEntry();
     long end = Math.min(Math.min(evictionLimit, ring.getTail()), ring.getHead() + stepBytes + 1);
     // The misses within each of these two passes overlap.
-    touchedSum += ring.touchRecords(end);
+    touchedSum += ring.touchRange(ring.getHead(), end);
     for (long position = ring.getHead(); position < end; ) {
       if (entry.moveTo(ring, position).getCredit() != TableEntry.UNINDEXED) {
         touchedSum += index.peekId(entry.getKeyHash());

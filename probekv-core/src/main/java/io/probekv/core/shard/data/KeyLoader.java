@@ -100,8 +100,8 @@ public final class KeyLoader {
     return store;
   }
 
-  public KeyPrefetcher getPrefetcher() {
-    return cache.getPrefetcher();
+  public KeyPrefetcher createPrefetcher() {
+    return cache.createPrefetcher(store);
   }
 
   ValueTable getCache() {

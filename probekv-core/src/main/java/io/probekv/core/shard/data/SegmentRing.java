@@ -15,6 +15,7 @@ final class SegmentRing {
 
   private static final int USED_BYTES = 0;
   private static final byte[] NO_SEGMENT = {};
+  private static final int PREFETCH_BYTES = 1024;
 
   /** Truncated references wrap around here. A ring starts just before it, so that tests pass it. */
   private static final long WRAP_POSITION = 1L << 36;
@@ -31,6 +32,13 @@ final class SegmentRing {
 
   /** The position up to which the last segment takes records. */
   private long tailLimit;
+
+  /** The position up to which the space after the tail is in the CPU's cache. */
+  private long prefetchedPosition;
+
+  /** Keeps the compiler from dropping the prefetching loads. */
+  @SuppressWarnings("UnusedVariable")
+  private int touchedSum;
 
   SegmentRing(SegmentPool pool) {
     this.pool = pool;
@@ -82,6 +90,9 @@ final class SegmentRing {
     }
     long position = tail;
     tail += sizeBytes;
+    if (tail > prefetchedPosition) {
+      prefetchFrom(position);
+    }
     Bytes.setInt(getSegment(position), USED_BYTES, (int) tail & (segmentBytes - 1));
     return position;
   }
@@ -100,12 +111,14 @@ final class SegmentRing {
     return Math.min(tail, (position & -segmentBytes) + Bytes.alignUp(usedBytes, segmentBytes));
   }
 
-  /** Loads the first segment's records before {@code end} into the CPU's cache. */
-  int touchRecords(long end) {
-    byte[] segment = getSegment(head);
-    int endOffset = (int) Math.min(segment.length, getOffset(head) + end - head);
+  /**
+   * Loads the range from {@code start} up to {@code end}, or its segment's, into the CPU's cache.
+   */
+  int touchRange(long start, long end) {
+    byte[] segment = getSegment(start);
+    int endOffset = (int) Math.min(segment.length, getOffset(start) + end - start);
     int sum = 0;
-    for (int offset = getOffset(head); offset < endOffset; offset += TableEntry.LINE_BYTES) {
+    for (int offset = getOffset(start); offset < endOffset; offset += TableEntry.LINE_BYTES) {
       sum += segment[offset];
     }
     return sum;
@@ -145,6 +158,14 @@ final class SegmentRing {
     tail = newTail;
     tailLimit = isOversized ? tail : position + pool.getUsableBytes();
     return position;
+  }
+
+  /**
+   * A reused segment is in no cache. The misses of these loads overlap, unlike those of appends.
+   */
+  private void prefetchFrom(long position) {
+    prefetchedPosition = Math.min(tailLimit, position + PREFETCH_BYTES);
+    touchedSum = touchRange(position, prefetchedPosition);
   }
 
   private void growSegments() {

@@ -1,6 +1,7 @@
 package io.probekv.core.shard.data;
 
 import io.probekv.core.collection.HashIndex;
+import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.KeyView;
@@ -52,7 +53,7 @@ public final class ValueTable {
   private final HashIndex index;
   private final UndoLog undoLog;
   private final Evictor evictor;
-  private final KeyPrefetcher prefetcher;
+  private final int[] prefetchedItems = new int[KeyPrefetcher.MAX_KEY_COUNT];
   private final TableEntry entry = new TableEntry();
   private final TableEntry copy = new TableEntry();
   private final NewValue newValue = new NewValue();
@@ -74,7 +75,6 @@ public final class ValueTable {
     evictor =
         new Evictor(
             rings, index, undoLog, capacityBytes - Math.min(unusedBytes, capacityBytes / 3));
-    prefetcher = new KeyPrefetcher(index, rings);
   }
 
   /** Returns the size of the arrays, which exceeds the capacity only if eviction is blocked. */
@@ -86,8 +86,8 @@ public final class ValueTable {
     return undoLog;
   }
 
-  KeyPrefetcher getPrefetcher() {
-    return prefetcher;
+  KeyPrefetcher createPrefetcher(Store store) {
+    return new KeyPrefetcher(index, rings, store, prefetchedItems);
   }
 
   NewValue getNewValue() {

@@ -11,7 +11,6 @@ import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,7 @@ public final class LeaderContext {
   public final ExpiryService expiry;
   public final FeedService feed;
   public final WriteGate writeGate;
-  private final WriteCursor cursor = new WriteCursor();
+
   private int endSlot;
 
   public LeaderContext(
@@ -123,7 +122,7 @@ public final class LeaderContext {
       return getMaxSlot(acquire.keys());
     }
     ShardMessage.Prepare prepare = (ShardMessage.Prepare) call;
-    int maxSlot = prepare.writes().getMaxSlot(cursor);
+    int maxSlot = prepare.writes().getMaxSlot();
     for (int i = 0; i < prepare.conditions().size(); i++) {
       maxSlot = Math.max(maxSlot, prepare.conditions().get(i).key().getSlot());
     }

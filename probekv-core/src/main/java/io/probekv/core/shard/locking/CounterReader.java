@@ -26,7 +26,7 @@ final class CounterReader {
     if (value == null) {
       return LockTable.NO_COUNTER;
     }
-    if (stripes.isPart(key)) {
+    if (stripes.isPart(key, value)) {
       return stripes.readPart(key, value);
     }
     if (value.isMissing()) {

@@ -28,8 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A transaction's state in a leader's memory.
  *
- * <p>An uncontended transaction has only this object. Its holds are flat records, and whatever a
- * wait, a dependency or recovery needs is allocated on first use.
+ * <p>Whatever a wait, a dependency or recovery needs is allocated on first use.
  *
  * <p>It goes through the phases in order, and may be released or skip to {@code ABORTING}. From
  * {@code PROPOSED} on, only its outcome releases it. The withdrawal of an attempt to commit takes
@@ -65,8 +64,7 @@ public final class ShardTransaction extends LockOwner implements StripeWriter {
   final long lockToken;
   final MemoryCharge charge;
 
-  /** Its id in the {@link TransactionIndex}, or 0 once it is released. */
-  int entryId;
+  boolean isReleased;
 
   /** By wait id, in the order of arrival. It is null until a call waits. */
   private @Nullable Map<Integer, CallWait> waits;
@@ -118,6 +116,7 @@ public final class ShardTransaction extends LockOwner implements StripeWriter {
 
   private @Nullable Set<ReleaseListener> releaseListeners;
   private @Nullable ArrayDeque<Consumer<Vote>> voteListeners;
+  private int lastMark;
   private long readKeyCount;
   private long readKeyBytes;
 
@@ -152,7 +151,7 @@ public final class ShardTransaction extends LockOwner implements StripeWriter {
 
   @Override
   public boolean isReleased() {
-    return entryId == 0;
+    return isReleased;
   }
 
   public int getMaxSlot() {
@@ -211,6 +210,11 @@ public final class ShardTransaction extends LockOwner implements StripeWriter {
     phase = Phase.PREPARING;
     this.request = request;
     conditionChecker = request.conditions().isEmpty() ? null : new ConditionChecker(request);
+  }
+
+  /** Returns a mark that none of its holds has had. */
+  public int allocateMark() {
+    return ++lastMark;
   }
 
   /** Returns the checker of the latest attempt, or null if that has no conditions. */

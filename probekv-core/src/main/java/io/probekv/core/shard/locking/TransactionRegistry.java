@@ -1,5 +1,6 @@
 package io.probekv.core.shard.locking;
 
+import io.probekv.core.collection.TransactionMap;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.lock.LockTable;
@@ -23,7 +24,7 @@ public final class TransactionRegistry {
   private final CallWaits waits;
   private final DirectWaits directWaits;
   private final PermitClient permits;
-  private final TransactionIndex transactions = new TransactionIndex();
+  private final TransactionMap<ShardTransaction> transactions = new TransactionMap<>();
   private long nextLockToken;
 
   TransactionRegistry(
@@ -47,6 +48,11 @@ public final class TransactionRegistry {
 
   public @Nullable ShardTransaction findTransaction(TxnId txnId) {
     return transactions.findTransaction(txnId);
+  }
+
+  /** Returns what is most likely the transaction {@code txnId}, for prefetching. */
+  @Nullable ShardTransaction peekTransaction(TxnId txnId) {
+    return transactions.peekTransaction(txnId);
   }
 
   /** Returns the prepare of {@code txnId} if this leader has voted on it, or null. */
@@ -109,7 +115,10 @@ public final class TransactionRegistry {
   public void releaseDecidedTransaction(ShardTransaction transaction) {
 
     transaction.charge.setBytes(0);
-    transactions.removeTransaction(transaction);
+    if (!transaction.isReleased) {
+      transaction.isReleased = true;
+      transactions.removeTransaction(transaction);
+    }
     waits.removeWaits(transaction);
     directWaits.endWait(transaction.getTxnId(), DirectWaits.Result.CANCELLED);
     permits.releasePermit(transaction.getTxnId());
@@ -144,7 +153,7 @@ public final class TransactionRegistry {
   }
 
   public boolean isAbortedDependent(TxnId txnId) {
-    return abortedDependents.contains(txnId);
+    return !abortedDependents.isEmpty() && abortedDependents.contains(txnId);
   }
 
   void trimMemory() {

@@ -3,47 +3,60 @@ package io.probekv.core.shard.state;
 import io.probekv.core.shard.data.KeyPrefetcher;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.TxnId;
 import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.WriteList;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Finds the keys that commands will write, ahead of their application. */
+/**
+ * Finds the writes that one batch of commands or decisions will apply, ahead of their application.
+ */
 public final class CommandPrefetcher {
-  private final ShardData data;
-  private final LoggedTransactions transactions;
-  private final KeyPrefetcher prefetcher;
+  private final ShardCommand.Prepare[] prepares;
+  private final PreparedTransaction[] decided;
+  private int prepareCount;
+  private int decidedCount;
 
-  public CommandPrefetcher(ShardState state, KeyPrefetcher prefetcher) {
-    this.data = state.getData();
-    this.transactions = state.getTransactions();
-    this.prefetcher = prefetcher;
+  public CommandPrefetcher(int maxCount) {
+    prepares = new ShardCommand.Prepare[maxCount];
+    decided = new PreparedTransaction[maxCount];
   }
 
-  /**
-   * Returns the uncached keys that {@code commands} add to. It also loads what they write into the
-   * CPU's cache, in short loops whose misses overlap.
-   */
-  public List<Key> findUncachedCounters(List<ShardCommand> commands) {
-    ArrayList<ShardCommand.Prepare> prepares = new ArrayList<>(commands.size());
-    for (int i = 0; i < commands.size(); i++) {
-      if (commands.get(i) instanceof ShardCommand.Outcome outcome) {
-        PreparedTransaction transaction = transactions.findPrepared(outcome.txnId());
-        if (transaction != null) {
-          prepares.add(transaction.prepare);
-        }
-      } else if (commands.get(i) instanceof ShardCommand.Prepare prepare) {
-        prepares.add(prepare);
+  public void addPrepare(ShardCommand.Prepare prepare) {
+    prepares[prepareCount++] = prepare;
+  }
+
+  public void addOutcome(ShardState state, TxnId txnId) {
+    PreparedTransaction transaction = state.getTransactions().findPrepared(txnId);
+    if (transaction != null) {
+      decided[decidedCount++] = transaction;
+    }
+  }
+
+  /** Passes the writes that are not applied yet to {@code keys}. Returns a meaningless sum. */
+  public int prefetchPrepares(KeyPrefetcher keys) {
+    for (int i = 0; i < decidedCount; i++) {
+      if (!decided[i].isDecided()) {
+        addPrepare(decided[i].prepare);
       }
     }
-    for (int i = 0; i < prepares.size(); i++) {
-      prefetcher.addWrites(prepares.get(i).writes());
+    int sum = 0;
+    for (int i = 0; i < prepareCount; i++) {
+      sum += prepares[i].participants().length + prepares[i].writes().size();
     }
-    prefetcher.prefetchKeys();
+    for (int i = 0; i < prepareCount; i++) {
+      keys.addPreparedWrites(prepares[i].writes());
+    }
+    return sum;
+  }
+
+  /** Returns the uncached keys that the writes of {@link #prefetchPrepares} add to. */
+  public List<Key> findUncachedCounters(ShardData data) {
     WriteCursor cursor = new WriteCursor();
     List<Key> counters = new ArrayList<>(0);
-    for (int i = 0; i < prepares.size(); i++) {
-      WriteList writes = prepares.get(i).writes();
+    for (int i = 0; i < prepareCount; i++) {
+      WriteList writes = prepares[i].writes();
       for (int j = 0; j < writes.size(); j++) {
         if (writes.locksAsAdd(j) && !data.isCached(cursor.moveTo(writes, j))) {
           counters.add(cursor.toKey());
@@ -51,15 +64,5 @@ public final class CommandPrefetcher {
       }
     }
     return data.findUncachedKeys(counters);
-  }
-
-  /** Loads into the CPU's cache the keys that a leader's own {@code commands} will write. */
-  public void prefetchCommits(List<ShardCommand> commands) {
-    for (int i = 0; i < commands.size(); i++) {
-      if (commands.get(i) instanceof ShardCommand.Prepare prepare && prepare.isCommit()) {
-        prefetcher.addWrites(prepare.writes());
-      }
-    }
-    prefetcher.prefetchKeys();
   }
 }

@@ -1,11 +1,11 @@
 package io.probekv.core.shard.state;
 
+import io.probekv.core.collection.TransactionMap;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.TxnId;
-import io.probekv.protocol.WriteList;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -41,7 +41,7 @@ public final class LoggedTransactions {
 
   private final int shardId;
   private final OutcomeLedger ledger;
-  private final Map<TxnId, PreparedTransaction> prepared = new LinkedHashMap<>();
+  private final TransactionMap<PreparedTransaction> prepared = new TransactionMap<>();
   private final Map<TxnId, ShardCommand.Fence> fences = new LinkedHashMap<>();
   private long minStartTimestamp;
 
@@ -53,7 +53,7 @@ public final class LoggedTransactions {
             store, shardId, metadata.forgottenTimestamp(), metadata.exemptStartTimestamps());
     metadata.prepares().forEach(this::addPrepare);
     for (ShardCommand.Outcome outcome : metadata.unloggedOutcomes()) {
-      Objects.requireNonNull(prepared.get(outcome.txnId())).commitTimestamp =
+      Objects.requireNonNull(prepared.findTransaction(outcome.txnId())).commitTimestamp =
           outcome.commitTimestamp();
     }
     metadata.fences().forEach(this::addFence);
@@ -82,7 +82,7 @@ public final class LoggedTransactions {
 
   /** Estimates the heap of the leading prepares that are older than {@code timestamp}. */
   public long estimatePrepareBytesBefore(long timestamp) {
-    return prepared.values().stream()
+    return prepared.stream()
         .takeWhile(transaction -> transaction.prepare.timestamp() < timestamp)
         .mapToLong(transaction -> Costs.estimateOperations(transaction.prepare.writes()))
         .sum();
@@ -90,7 +90,8 @@ public final class LoggedTransactions {
 
   /** Is called at each tick, and frees the log entries of the prepares that wait for long. */
   public void detachWaitingPrepares() {
-    for (PreparedTransaction transaction : prepared.values()) {
+    prepared.trimMemory();
+    for (PreparedTransaction transaction : prepared) {
       if (++transaction.waitedTickCount == MAX_ATTACHED_TICKS) {
         transaction.detachPrepare();
       }
@@ -98,21 +99,21 @@ public final class LoggedTransactions {
   }
 
   public boolean hasPrepareWithTtl() {
-    return prepared.values().stream()
+    return prepared.stream()
         .anyMatch(
             transaction -> transaction.prepare.shardTime() != ShardCommand.Prepare.NO_SHARD_TIME);
   }
 
   /** Returns whether another outcome than {@code logged} was applied ahead of the log. */
   public boolean contradictsEarlyOutcome(ShardCommand.Outcome logged) {
-    PreparedTransaction transaction = prepared.get(logged.txnId());
+    PreparedTransaction transaction = prepared.findTransaction(logged.txnId());
     return transaction != null
         && transaction.isDecided()
         && transaction.commitTimestamp != logged.commitTimestamp();
   }
 
   public boolean isUndecided(TxnId txnId) {
-    PreparedTransaction transaction = prepared.get(txnId);
+    PreparedTransaction transaction = prepared.findTransaction(txnId);
     return transaction != null && !transaction.isDecided();
   }
 
@@ -120,7 +121,7 @@ public final class LoggedTransactions {
    * Records that another participant votes on the attempt {@code queued} after {@code timestamp}.
    */
   public void recordQueuedPrepare(ShardMessage.QueuedPrepare queued, long timestamp) {
-    PreparedTransaction transaction = prepared.get(queued.txnId());
+    PreparedTransaction transaction = prepared.findTransaction(queued.txnId());
     if (transaction != null && transaction.prepare.startTimestamp() == queued.startTimestamp()) {
       transaction.queuedTimestamp = Math.max(transaction.queuedTimestamp, timestamp);
     }
@@ -130,29 +131,23 @@ public final class LoggedTransactions {
    * Returns whether another participant is known to vote on {@code txnId} after {@code timestamp}.
    */
   public boolean isQueuedAt(TxnId txnId, long timestamp) {
-    PreparedTransaction transaction = prepared.get(txnId);
+    PreparedTransaction transaction = prepared.findTransaction(txnId);
     return transaction != null && transaction.queuedTimestamp >= timestamp;
   }
 
   /** Returns the prepares whose outcome record has not been applied. */
   public List<ShardCommand.Prepare> listPrepares() {
-    return prepared.values().stream().map(PreparedTransaction::detachPrepare).toList();
+    return prepared.stream().map(PreparedTransaction::detachPrepare).toList();
   }
 
   /** Returns the prepare of {@code txnId}, whose outcome record must not have been applied. */
   public ShardCommand.Prepare getPrepare(TxnId txnId) {
-    return Objects.requireNonNull(prepared.get(txnId)).detachPrepare();
-  }
-
-  /** Returns the writes of {@code txnId}, or an empty list if it is not prepared. */
-  public WriteList getPreparedWrites(TxnId txnId) {
-    PreparedTransaction transaction = prepared.get(txnId);
-    return transaction == null ? WriteList.EMPTY : transaction.prepare.writes();
+    return Objects.requireNonNull(prepared.findTransaction(txnId)).detachPrepare();
   }
 
   /** Returns the outcomes that were applied ahead of the log. */
   public List<ShardCommand.Outcome> listUnloggedOutcomes() {
-    return prepared.values().stream()
+    return prepared.stream()
         .filter(PreparedTransaction::isDecided)
         .map(
             transaction ->
@@ -189,11 +184,11 @@ public final class LoggedTransactions {
     if (commitTimestamp != OutcomeLedger.NOT_FOUND) {
       return new Vote.Committed(commitTimestamp);
     }
-    ShardCommand.Fence fence = fences.get(txnId);
+    ShardCommand.Fence fence = fences.isEmpty() ? null : fences.get(txnId);
     if (fence != null && fence.startTimestamp() >= startTimestamp) {
       return fence.startTimestamp() == startTimestamp ? fence.vote() : ABORTED_VOTE;
     }
-    PreparedTransaction transaction = prepared.get(txnId);
+    PreparedTransaction transaction = prepared.findTransaction(txnId);
     if (transaction != null && transaction.prepare.startTimestamp() >= startTimestamp) {
       // A dependent is refused before its outcome is logged, and the minimum start timestamp may
       // have removed its
@@ -208,15 +203,19 @@ public final class LoggedTransactions {
   }
 
   @Nullable PreparedTransaction findPrepared(TxnId txnId) {
-    return prepared.get(txnId);
+    return prepared.findTransaction(txnId);
   }
 
   @Nullable PreparedTransaction removePrepared(TxnId txnId) {
-    return prepared.remove(txnId);
+    PreparedTransaction transaction = prepared.findTransaction(txnId);
+    if (transaction != null) {
+      prepared.removeTransaction(transaction);
+    }
+    return transaction;
   }
 
   List<TxnId> listUndecidedIds() {
-    return prepared.keySet().stream().filter(this::isUndecided).toList();
+    return prepared.stream().map(PreparedTransaction::getTxnId).filter(this::isUndecided).toList();
   }
 
   List<Long> listExemptStartTimestamps() {
@@ -230,7 +229,7 @@ public final class LoggedTransactions {
   /** Lowers {@code closedTimestamp} below the possible commits of undecided prepares. */
   long computeResolvedTimestamp(long closedTimestamp) {
     long resolvedTimestamp = closedTimestamp;
-    for (PreparedTransaction transaction : prepared.values()) {
+    for (PreparedTransaction transaction : prepared) {
       if (!transaction.isDecided()) {
         resolvedTimestamp =
             Math.min(
@@ -243,12 +242,13 @@ public final class LoggedTransactions {
 
   void addPrepare(ShardCommand.Prepare prepare) {
     PreparedTransaction transaction = new PreparedTransaction(prepare);
-    if (prepared.put(prepare.txnId(), transaction) != null) {
+    if (prepared.findTransaction(prepare.txnId()) != null) {
       throw new IllegalStateException(
           "transaction " + prepare.txnId() + " is prepared twice on shard " + shardId);
     }
+    prepared.addTransaction(transaction);
     for (int i = 0; i < prepare.dependencies().size(); i++) {
-      PreparedTransaction writer = prepared.get(prepare.dependencies().get(i));
+      PreparedTransaction writer = prepared.findTransaction(prepare.dependencies().get(i));
       if (writer != null) {
         writer.addDependent(transaction);
       }

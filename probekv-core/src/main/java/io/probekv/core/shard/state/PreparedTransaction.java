@@ -1,12 +1,13 @@
 package io.probekv.core.shard.state;
 
+import io.probekv.core.collection.TransactionMap;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A logged prepare, its outcome once known, and the later prepares that depend on it. */
-final class PreparedTransaction {
+final class PreparedTransaction extends TransactionMap.Node {
   private static final long UNDECIDED = 0;
 
   ShardCommand.Prepare prepare;
@@ -19,6 +20,7 @@ final class PreparedTransaction {
   int waitedTickCount;
 
   PreparedTransaction(ShardCommand.Prepare prepare) {
+    super(prepare.txnId());
     this.prepare = prepare;
   }
 

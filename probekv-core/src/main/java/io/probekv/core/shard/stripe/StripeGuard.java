@@ -117,6 +117,14 @@ public final class StripeGuard implements LeaderComponent {
     return key.isStripe() || data.getStripeIndex().isStriped(key) || hasPendingAddition(key);
   }
 
+  /** Like {@link #isPart(KeyView)}, but takes from its latest {@code value} what the index has. */
+  public boolean isPart(KeyView key, ValueView value) {
+    return key.isStripe()
+        || (value.getKind() == ValueKind.STRIPED
+            && StripedCounter.readStripeCount(value.getBytes(), value.getValueOffset()) > 0)
+        || hasPendingAddition(key);
+  }
+
   /**
    * Returns the value on which escrow decides adds to the part {@code key}, whose stored {@code
    * value} is given, or {@link LockTable#NO_COUNTER}.
@@ -195,7 +203,7 @@ public final class StripeGuard implements LeaderComponent {
 
   /**
    * Returns whether {@code transaction}, which holds its key in {@code mode}, may apply {@code
-   * write}. That must be a stripe change, or a write to a {@linkplain #isPart part}.
+   * write}.
    */
   public boolean allowsWrite(StripeWriter transaction, WriteCursor write, LockMode mode) {
     if (write.isStripeChange()) {
@@ -203,9 +211,10 @@ public final class StripeGuard implements LeaderComponent {
     }
     if (write.isAdd()) {
       // Escrow may accept an add to a part, but only the whole counter can decline one.
-      return mode == LockMode.ADD && StripedCounter.isValidDelta(write.getDelta());
+      return (mode == LockMode.ADD && StripedCounter.isValidDelta(write.getDelta()))
+          || !isPart(write);
     }
-    return write.isStripe() || transaction.hasReadStripedKey(write.toKey());
+    return write.isStripe() || !isPart(write) || transaction.hasReadStripedKey(write.toKey());
   }
 
   private boolean hasPendingAddition(KeyView key) {

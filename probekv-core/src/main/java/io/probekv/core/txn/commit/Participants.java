@@ -36,12 +36,12 @@ final class Participants {
       List<Condition> allConditions,
       WriteCursor cursor) {
     this.map = map;
-    int onlyShardId = findOnlyShardId(tokens, allWrites, allConditions, cursor);
+    int onlyShardId = findOnlyShardId(tokens, allWrites, allConditions);
     if (onlyShardId != 0) {
       shardIds = new int[] {onlyShardId};
       writes = new WriteList[] {allWrites};
     } else {
-      long[] entries = listSortedEntries(tokens, allWrites, allConditions, cursor);
+      long[] entries = listSortedEntries(tokens, allWrites, allConditions);
       shardIds = listDistinctShardIds(entries);
       writes = divideWrites(allWrites, entries, cursor);
     }
@@ -90,15 +90,13 @@ final class Participants {
 
   /** Returns 0 if there are several participants. */
   private int findOnlyShardId(
-      LockTokens tokens, WriteList allWrites, List<Condition> allConditions, WriteCursor cursor) {
+      LockTokens tokens, WriteList allWrites, List<Condition> allConditions) {
     ShardInfo shard =
         map.findShard(
-            allWrites.isEmpty()
-                ? allConditions.get(0).key().getSlot()
-                : allWrites.getSlot(0, cursor));
+            allWrites.isEmpty() ? allConditions.get(0).key().getSlot() : allWrites.getSlot(0));
     boolean hasAll = tokens.isEmpty() || (tokens.size() == 1 && tokens.getShardId(0) == shard.id());
     for (int i = 1; hasAll && i < allWrites.size(); i++) {
-      hasAll = shard.containsSlot(allWrites.getSlot(i, cursor));
+      hasAll = shard.containsSlot(allWrites.getSlot(i));
     }
     for (int i = 0; hasAll && i < allConditions.size(); i++) {
       hasAll = shard.containsSlot(allConditions.get(i).key().getSlot());
@@ -111,11 +109,11 @@ final class Participants {
    * an index in the lower. Only the writes have indexes below their count.
    */
   private long[] listSortedEntries(
-      LockTokens tokens, WriteList allWrites, List<Condition> allConditions, WriteCursor cursor) {
+      LockTokens tokens, WriteList allWrites, List<Condition> allConditions) {
     long[] entries = new long[allWrites.size() + allConditions.size() + tokens.size()];
     int index = 0;
     for (; index < allWrites.size(); index++) {
-      entries[index] = createEntry(map.findShard(allWrites.getSlot(index, cursor)).id(), index);
+      entries[index] = createEntry(map.findShard(allWrites.getSlot(index)).id(), index);
     }
     for (int i = 0; i < allConditions.size(); i++, index++) {
       entries[index] = createEntry(findShardId(allConditions.get(i).key()), index);

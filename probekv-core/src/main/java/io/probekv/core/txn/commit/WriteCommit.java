@@ -82,6 +82,11 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
     return startTimestamp;
   }
 
+  @Override
+  public int prefetchFields() {
+    return participants == null ? 0 : participants.size();
+  }
+
   @Nullable Write findWrite(Key key) {
     return writes.stream().filter(write -> write.key().equals(key)).findFirst().orElse(null);
   }

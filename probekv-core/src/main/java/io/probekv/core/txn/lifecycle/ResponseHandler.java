@@ -53,6 +53,21 @@ public final class ResponseHandler {
         .send(senderId, new ShardMessage.OwnerReport(check.shardId(), active, ended, answered));
   }
 
+  public void handleLockResponse(int senderId, CoordinatorMessage.LockResponse response) {
+    Transaction transaction = table.findTransaction(response.txnId());
+    ShardCall call =
+        transaction == null ? null : transaction.getCalls().findWait(response.waitId());
+    if (transaction != null && call != null) {
+      endCall(transaction, call);
+      call.recordDelay(senderId, response.queueingDelayMicros());
+      context.detector().onWaitEnded(transaction, response.blocksOthers());
+      if (!transaction.hasEnded()) {
+        call.getRequest().handleResponse(call, senderId, response);
+      }
+    }
+  }
+
+  /** {@code response} is no {@link CoordinatorMessage.LockResponse}. */
   public void handleResponse(int senderId, CoordinatorMessage.Response response) {
     Transaction transaction = table.findTransaction(response.txnId());
     if (transaction == null) {
@@ -70,12 +85,7 @@ public final class ResponseHandler {
       call.followRedirect(senderId, redirect.leaderId());
       return;
     }
-    transaction.getCalls().removeWait(call);
-    call.recordAnswer();
-    if (response instanceof CoordinatorMessage.LockResponse lockResponse) {
-      call.recordDelay(senderId, lockResponse.queueingDelayMicros());
-      context.detector().onWaitEnded(transaction, lockResponse.blocksOthers());
-    }
+    endCall(transaction, call);
     if (response instanceof CoordinatorMessage.Rejected rejected
         && !call.getRequest().handlesRejection(rejected)) {
       transaction.abort(
@@ -86,6 +96,11 @@ public final class ResponseHandler {
     } else if (!transaction.hasEnded()) {
       call.getRequest().handleResponse(call, senderId, response);
     }
+  }
+
+  private static void endCall(Transaction transaction, ShardCall call) {
+    transaction.getCalls().removeWait(call);
+    call.recordAnswer();
   }
 
   /** Returns whether the call {@code waitId} is still unanswered. */

@@ -110,6 +110,16 @@ public final class Transaction extends TrackedTransaction {
     return context;
   }
 
+  /** Loads its parts into the CPU's cache, and returns a meaningless sum. */
+  int prefetchFields() {
+    return (int) (getTxnId().sequence() + startMicros + charge.getBytes())
+        + getLabel().length()
+        + options.timeoutMs()
+        + locks.getTokens().size()
+        + requests.size()
+        + calls.size();
+  }
+
   public Session getSession() {
     return session;
   }

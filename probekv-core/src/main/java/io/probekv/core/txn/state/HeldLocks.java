@@ -46,6 +46,11 @@ public final class HeldLocks {
     return tokens;
   }
 
+  /** Loads its first exclusive key into the CPU's cache, and returns a meaningless number. */
+  public int prefetchKeys() {
+    return exclusiveKeys.isEmpty() ? 0 : exclusiveKeys.get(0).getKeyLength();
+  }
+
   /** Returns the striped counters that it has locked and read. */
   public Map<Key, GatheredCounter> getGatheredCounters() {
     return gatheredCounters;

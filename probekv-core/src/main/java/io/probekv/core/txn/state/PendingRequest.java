@@ -55,6 +55,11 @@ public abstract class PendingRequest implements BulkQueue.Task {
     return false;
   }
 
+  /** Loads what a response needs into the CPU's cache, and returns a meaningless sum. */
+  public int prefetchFields() {
+    return (int) heldBytes;
+  }
+
   /** Returns the locks that it needs, but has not requested from their shards. */
   public List<LockIntent> listIntents() {
     return List.of();

@@ -85,6 +85,11 @@ public final class ShardCall extends PendingWait {
     return request;
   }
 
+  /** Loads the call into the CPU's cache, and returns a meaningless sum. */
+  public int prefetchFields() {
+    return getWaitId() + (int) (firstQueuedReportMs + request.getCostBytes());
+  }
+
   public void setKeyIndexes(IntArrayList indexes) {
     keyIndexes = indexes;
   }

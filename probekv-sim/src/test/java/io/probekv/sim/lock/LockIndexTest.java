@@ -25,8 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Checks what is specific to the flat records of locks and holds. */
-class LockSlotTest {
+/** Checks how the table finds, marks and forgets locks. */
+class LockIndexTest {
   private static final Key KEY = Key.of("key");
 
   private final LockTableFixture fixture = new LockTableFixture(1);
@@ -35,7 +35,7 @@ class LockSlotTest {
   private final LockOwner second = fixture.createOwner("second");
 
   @Test
-  void requestsThatAreGrantedAtOnceAllocateNothing() {
+  void requestsThatAreGrantedAtOnceAllocateOnlyLocksAndHolds() {
     Key counter = Key.of("counter");
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     int transactionCount = 100_000;
@@ -53,7 +53,8 @@ class LockSlotTest {
       }
       allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
     }
-    assertThat(allocatedBytes).isLessThan(transactionCount);
+    // Two locks, three holds and one escrow.
+    assertThat(allocatedBytes).isLessThanOrEqualTo(376L * transactionCount + transactionCount / 2);
   }
 
   @ParameterizedTest
@@ -83,7 +84,7 @@ class LockSlotTest {
   }
 
   @Test
-  void objectOfARemovedLockDoesNotShowTheNextUserOfItsSlot() {
+  void removedLockDoesNotShowTheNextUserOfItsId() {
     table.acquire(first, 1, KEY, EXCLUSIVE);
     Lock removed = table.findLock(KEY);
     table.releaseAll(first);
@@ -114,8 +115,8 @@ class LockSlotTest {
     Key other = Key.of("other");
     table.acquire(first, 1, KEY, SHARED);
     table.acquire(first, 1, other, EXCLUSIVE);
-    assertThat(table.markHold(first, KEY, 1)).isEqualTo(SHARED);
-    assertThat(table.markHold(first, other, 2)).isEqualTo(EXCLUSIVE);
+    assertThat(table.markHold(first, KEY, 1).getMode()).isEqualTo(SHARED);
+    assertThat(table.markHold(first, other, 2).getMode()).isEqualTo(EXCLUSIVE);
 
     assertThat(table.listUnmarkedKeys(first, 2)).containsExactly(KEY);
   }
