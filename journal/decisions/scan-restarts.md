@@ -30,3 +30,10 @@ the scan started again. The missing rule: state that must outlive a process is r
 - In 40 seeds of the fault simulation, 201 slow scans equalled the feed's replay. Three failed, because a leader's cache lacked the snapshot when the
   retention began; for two of them the leader had just changed.
 - On three idle servers, a scan of 2.1 million keys took 4.3 s. With `kill -9` of a server it took 4.2 s, and paused for 166 ms.
+
+## A cache that drops the snapshot during the retention
+
+With a 4 KiB cache, the undo log was shorter than the three round trips from the pin to the second record. All 8 newer snapshots failed alike, and the next leader
+change ended the scan (seed 88502349, and 1 of 60 seeds with the heavier load of named snapshots). The pin already has the values that changed until then. So the leader
+now extends that set at each write, for up to 5 s and 4 MiB, and the second record is built from it. Only a leader without the pin reads the undo log.
+Holding the undo log instead would have let one scan stop the eviction of a whole loop.

@@ -264,6 +264,7 @@ public sealed interface ShardMessage extends PeerMessage
    * @param isResumed a client chose {@code timestamp}, so only a retained snapshot may serve it.
    *     Without one, the call fails with {@code ABORTED}.
    * @param connectionPinCount the estimated pins of the client's connection on one loop
+   * @param mayBeRetained whether a {@link RetainSnapshot} follows if the scan has a second page
    */
   @Tag(47)
   record PinSnapshot(
@@ -274,7 +275,8 @@ public sealed interface ShardMessage extends PeerMessage
       int firstSlot,
       int endSlot,
       boolean isResumed,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) int connectionPinCount)
+      @Since(value = ClusterVersions.SECOND, ignorable = true) int connectionPinCount,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean mayBeRetained)
       implements Call, ScanMessage {
     public PinSnapshot(
         int shardId,
@@ -284,7 +286,7 @@ public sealed interface ShardMessage extends PeerMessage
         int firstSlot,
         int endSlot,
         boolean isResumed) {
-      this(shardId, txnId, waitId, timestamp, firstSlot, endSlot, isResumed, 0);
+      this(shardId, txnId, waitId, timestamp, firstSlot, endSlot, isResumed, 0, false);
     }
   }
 

@@ -318,7 +318,7 @@ final class ValueTableModelTest {
       assertSameValue(replica.data.readAt(key, timestamp), key, timestamp);
       if (listsChanges) {
         Map<Key, byte[]> earlier =
-            replica.data.readEarlierValues(timestamp, replica.firstSlot, replica.endSlot);
+            replica.data.readChanges(timestamp, replica.firstSlot, replica.endSlot).getValues();
         for (Key other : replica.listKeys()) {
           assertSameValue(earlier.getOrDefault(other, getExpected(other, now)), other, timestamp);
         }

@@ -16,6 +16,7 @@ import io.probekv.sim.cluster.SimTransaction;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -86,6 +87,37 @@ final class LateScanTest extends StripeFixture {
     overwriteCaches();
 
     assertThat(scanValues("{merchant}:b")).containsExactly("110");
+  }
+
+  @Test
+  void aSnapshotIsRetainedAlthoughTheCacheDroppedItAfterThePin() {
+    Key first = Key.of("{merchant}:order:1");
+    Key second = Key.of("{merchant}:order:2");
+    assertThat(
+            commit(SimTransaction.createPut(first, "old"), SimTransaction.createPut(second, "old")))
+        .isEqualTo(OK);
+    Runnable removeFilter =
+        cluster
+            .getNetwork()
+            .withholdMessages(
+                new ArrayList<>(), sent -> sent.message() instanceof ShardMessage.RetainSnapshot);
+    TxnRequest.Scan scan =
+        new TxnRequest.Scan(1, TxnOptions.READ_ONLY, Key.of("{merchant}:order"), new byte[0], 1);
+    CompletableFuture<Reply> reply = connection.sendRequest(new TxnRequest.LongScan(scan, 0, 7));
+    simulator.runForMs(200);
+    assertThat(commit(SimTransaction.createPut(second, "new"))).isEqualTo(OK);
+    overwriteCaches();
+    removeFilter.run();
+    TxnReply.Page page = (TxnReply.Page) cluster.awaitReply(reply);
+
+    TxnRequest.Scan rest =
+        new TxnRequest.Scan(1, TxnOptions.READ_ONLY, scan.prefix(), page.nextCursor(), 1);
+    Reply resumed =
+        cluster.awaitReply(
+            cluster
+                .openConnection(2)
+                .sendRequest(new TxnRequest.LongScan(rest, page.snapshotTimestamp(), 7)));
+    assertThat(((TxnReply.Page) resumed).entries().get(0).value()).asString().isEqualTo("old");
   }
 
   private Runnable dropCacheReads() {

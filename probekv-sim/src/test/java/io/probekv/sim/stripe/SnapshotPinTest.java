@@ -135,7 +135,7 @@ final class SnapshotPinTest extends StripeFixture {
 
     assertRejected(
         new ShardMessage.PinSnapshot(
-            shardId, SCANNER, pinCount + 1, timestamp, slot, slot + 1, false, 1500),
+            shardId, SCANNER, pinCount + 1, timestamp, slot, slot + 1, false, 1500, false),
         ErrorCode.OVERLOADED);
     assertThat(callLeader(createPin(pinCount + 2, false)))
         .isInstanceOf(CoordinatorMessage.Pinned.class);

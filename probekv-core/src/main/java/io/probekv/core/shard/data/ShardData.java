@@ -23,10 +23,8 @@ import io.probekv.protocol.stripe.StripedCounter;
 import io.probekv.protocol.stripe.StripedKey;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -51,8 +49,10 @@ public final class ShardData {
   /** The share of {@link #MAX_DIRTY_BYTES}, and of the cache, that bulk writes may fill. */
   private static final double MAX_BULK_SHARE = 0.5;
 
-  /** The objects that hold one earlier value of a snapshot, while it is read and then pinned. */
-  private static final int EARLIER_VALUE_OVERHEAD_BYTES = 200;
+  /**
+   * Bounds the log record that completes a retained snapshot, and so the changes tracked for it.
+   */
+  public static final int MAX_EARLIER_BYTES = 4 << 20;
 
   /** Examining this many undo records takes about a millisecond. */
   private static final int MAX_CHEAP_RECORD_COUNT = 90_000;
@@ -71,6 +71,7 @@ public final class ShardData {
   private final ExpiryHistory expiryHistory;
   private final RetainedSnapshots retainedSnapshots;
   private final SnapshotLayers layers;
+  private final List<SnapshotChanges> trackedChanges = new ArrayList<>();
 
   /** Entries before this journal position belong to an earlier replica of the same slots. */
   private final long firstValidPosition;
@@ -391,15 +392,23 @@ public final class ShardData {
    */
   public PinnedSnapshot pinSnapshot(long timestamp, int firstSlot, int endSlot)
       throws SnapshotTooOldException {
-    ExpiryCutoff cutoff = expiryHistory.getCutoffAt(timestamp);
+    return pinSnapshot(readChanges(timestamp, firstSlot, endSlot));
+  }
+
+  /** Likewise, with {@code changes} that were read in this turn. */
+  public PinnedSnapshot pinSnapshot(SnapshotChanges changes) {
     NavigableMap<byte[], byte[]> earlierValues = new TreeMap<>(Arrays::compareUnsigned);
-    readEarlierValues(timestamp, firstSlot, endSlot)
+    changes
+        .getValues()
         .forEach(
             (key, stored) ->
                 earlierValues.put(
                     StoreKeys.encodeDataKey(key), stored == null ? EarlierValues.ABSENT : stored));
     return new PinnedSnapshot(
-        store.openView(), new EarlierValues.InMemory(earlierValues), timestamp, cutoff);
+        store.openView(),
+        new EarlierValues.InMemory(earlierValues),
+        changes.getTimestamp(),
+        changes.getCutoff());
   }
 
   /** Pins a named snapshot. The store must already show every commit at or before it. */
@@ -420,7 +429,7 @@ public final class ShardData {
     return undoLog.countExaminedRecords(timestamp) > MAX_CHEAP_RECORD_COUNT;
   }
 
-  /** Returns about the heap that {@link #readEarlierValues} needs, without copying anything. */
+  /** Returns about the heap that {@link #readChanges} needs, without copying anything. */
   public long estimateEarlierBytes(long timestamp, int firstSlot, int endSlot)
       throws SnapshotTooOldException {
     requireHistory(timestamp);
@@ -429,19 +438,38 @@ public final class ShardData {
         timestamp,
         firstSlot,
         endSlot,
-        (keyHash, slot, changeBytes) -> sizeBytes[0] += EARLIER_VALUE_OVERHEAD_BYTES + changeBytes);
+        (keyHash, slot, changeBytes) ->
+            sizeBytes[0] += SnapshotChanges.VALUE_OVERHEAD_BYTES + changeBytes);
     return sizeBytes[0];
   }
 
-  /** Returns the values at {@code timestamp} of the keys in a range of slots that changed later. */
-  public Map<Key, byte @Nullable []> readEarlierValues(long timestamp, int firstSlot, int endSlot)
+  /** Returns what has changed in a range of slots after {@code timestamp}. */
+  public SnapshotChanges readChanges(long timestamp, int firstSlot, int endSlot)
       throws SnapshotTooOldException {
-    requireHistory(timestamp);
-    Map<Key, byte @Nullable []> valuesByKey = new LinkedHashMap<>();
+    SnapshotChanges changes =
+        new SnapshotChanges(
+            firstSlot,
+            endSlot,
+            timestamp,
+            expiryHistory.getCutoffAt(timestamp),
+            listStripedKeys(timestamp, firstSlot, endSlot));
     for (Key key : listChangedKeys(timestamp, firstSlot, endSlot)) {
-      valuesByKey.put(key, readAt(key, timestamp));
+      changes.addValue(key, readAt(key, timestamp));
     }
-    return valuesByKey;
+    return changes;
+  }
+
+  /**
+   * Adds the values that later writes replace to {@code changes}, up to {@link #MAX_EARLIER_BYTES}.
+   * Returns false if it is already larger. Every commit at or before its timestamp must be applied.
+   */
+  public boolean trackChanges(SnapshotChanges changes) {
+    return changes.getSizeBytes() <= MAX_EARLIER_BYTES && trackedChanges.add(changes);
+  }
+
+  /** Returns false if {@code changes} has missed a write. */
+  public boolean stopTracking(SnapshotChanges changes) {
+    return trackedChanges.remove(changes);
   }
 
   public StripeIndex getStripeIndex() {
@@ -527,9 +555,7 @@ public final class ShardData {
     if (entry != null) {
       return entry;
     }
-    byte[] storeKey = StoreKeys.encodeDataKey(key);
-    byte[] stored = store.mayContain(storeKey) ? loader.readBlocking(store, storeKey) : null;
-    return cache.loadValue(key, cache.getNewValue().setStored(StoredValues.removeStamp(stored)));
+    return cache.loadValue(key, cache.getNewValue().setStored(readUncached(key)));
   }
 
   private TableEntry readEntry(KeyView key) {
@@ -567,6 +593,9 @@ public final class ShardData {
       @Nullable TableEntry entry,
       long commitTimestamp,
       KeyChanges.@Nullable Addition lateAddition) {
+    if (!trackedChanges.isEmpty()) {
+      trackWrite(key, entry);
+    }
     if (layers.isRecording()) {
       recordChange(key, entry, commitTimestamp, lateAddition);
     }
@@ -596,5 +625,24 @@ public final class ShardData {
       changes.addChange(key.toKey(), commitTimestamp, previousTimestamp, replaced, lateAddition);
       dirty.addBytes(key.getKeyLength() + (replaced == null ? 0 : replaced.length));
     }
+  }
+
+  private void trackWrite(KeyView key, @Nullable TableEntry entry) {
+    for (int i = trackedChanges.size() - 1; i >= 0; i--) {
+      SnapshotChanges changes = trackedChanges.get(i);
+      if (changes.needsValue(key)) {
+        changes.addValue(key.toKey(), entry != null ? entry.copyStored() : readUncached(key));
+        if (changes.getSizeBytes() > MAX_EARLIER_BYTES) {
+          trackedChanges.remove(i);
+        }
+      }
+    }
+  }
+
+  private byte @Nullable [] readUncached(KeyView key) {
+    byte[] storeKey = StoreKeys.encodeDataKey(key);
+    return store.mayContain(storeKey)
+        ? StoredValues.removeStamp(loader.readBlocking(store, storeKey))
+        : null;
   }
 }

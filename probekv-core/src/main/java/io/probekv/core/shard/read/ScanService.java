@@ -6,6 +6,7 @@ import io.probekv.core.shard.data.PinnedSnapshot;
 import io.probekv.core.shard.data.RetainedSnapshot;
 import io.probekv.core.shard.data.RetainedSnapshots;
 import io.probekv.core.shard.data.ShardData;
+import io.probekv.core.shard.data.SnapshotChanges;
 import io.probekv.core.shard.environment.CommandLog;
 import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.environment.ShardEnvironment;
@@ -42,9 +43,6 @@ import org.jspecify.annotations.Nullable;
  * holds. See journal/decisions/scan-restarts.md.
  */
 public final class ScanService implements LeaderComponent {
-  /** Bounds the second log record. */
-  private static final int MAX_EARLIER_BYTES = 4 << 20;
-
   /** A lease that has missed two renewals probably has no coordinator. */
   private static final long SUSPENSION_DELAY_MS = 25_000;
 
@@ -72,6 +70,7 @@ public final class ScanService implements LeaderComponent {
   private final SnapshotPins pins;
   private final ShardData data;
   private final RetainedSnapshots retainedSnapshots;
+  private final TrackedChanges trackedChanges;
 
   /** At or after every prepare of an earlier leader. */
   private final long leadershipTimestamp;
@@ -92,6 +91,7 @@ public final class ScanService implements LeaderComponent {
     environment = context.environment;
     data = context.state.getData();
     retainedSnapshots = data.getRetainedSnapshots();
+    trackedChanges = new TrackedChanges(context.loop, data, pins);
     leadershipTimestamp = context.clock.getLatestTimestamp();
     retainedSnapshots.listSnapshots().forEach(this::inheritLease);
   }
@@ -186,14 +186,19 @@ public final class ScanService implements LeaderComponent {
             "has no memory for the " + sizeBytes + " bytes that changed after the scan's snapshot");
         return;
       }
-      List<StripedKey> stripedKeys =
-          retained != null
-              ? retained.stripedKeys()
-              : data.listStripedKeys(pin.timestamp(), pin.firstSlot(), pin.endSlot());
-      PinnedSnapshot snapshot =
-          retained != null
-              ? retainedSnapshots.pinSnapshot(retained)
-              : data.pinSnapshot(pin.timestamp(), pin.firstSlot(), pin.endSlot());
+      PinnedSnapshot snapshot;
+      List<StripedKey> stripedKeys;
+      if (retained != null) {
+        snapshot = retainedSnapshots.pinSnapshot(retained);
+        stripedKeys = retained.stripedKeys();
+      } else {
+        SnapshotChanges changes = data.readChanges(pin.timestamp(), pin.firstSlot(), pin.endSlot());
+        snapshot = data.pinSnapshot(changes);
+        stripedKeys = changes.getStripedKeys();
+        if (pin.mayBeRetained()) {
+          trackedChanges.addChanges(pin, changes);
+        }
+      }
       if (snapshot == null) {
         // It was dropped meanwhile, but it may have been another scan's.
         pinSnapshot(pin);
@@ -337,7 +342,7 @@ public final class ScanService implements LeaderComponent {
   private boolean exceedsSizeLimit(ShardMessage.RetainSnapshot call) {
     try {
       return data.estimateEarlierBytes(call.timestamp(), call.firstSlot(), call.endSlot())
-          > MAX_EARLIER_BYTES;
+          > ShardData.MAX_EARLIER_BYTES;
     } catch (SnapshotTooOldException e) {
       return false;
     }
@@ -403,14 +408,19 @@ public final class ScanService implements LeaderComponent {
       return new ShardCommand.DropSnapshot(id);
     }
     try {
-      if (!hasMemoryFor(data.estimateEarlierBytes(timestamp, call.firstSlot(), call.endSlot()))) {
-        return new ShardCommand.DropSnapshot(id);
+      SnapshotChanges changes = trackedChanges.takeChanges(call);
+      if (changes == null) {
+        if (!hasMemoryFor(data.estimateEarlierBytes(timestamp, call.firstSlot(), call.endSlot()))) {
+          return new ShardCommand.DropSnapshot(id);
+        }
+        changes = data.readChanges(timestamp, call.firstSlot(), call.endSlot());
       }
-      Map<Key, byte @Nullable []> valuesByKey =
-          data.readEarlierValues(timestamp, call.firstSlot(), call.endSlot());
+      Map<Key, byte @Nullable []> valuesByKey = new LinkedHashMap<>(changes.getValues());
       for (int i = 0; i < call.counters().size(); i++) {
         Key counter = call.counters().get(i);
-        if (StoredValues.getKind(data.readAt(counter, timestamp)) == ValueKind.STRIPED) {
+        byte[] stored =
+            valuesByKey.containsKey(counter) ? valuesByKey.get(counter) : data.readLatest(counter);
+        if (StoredValues.getKind(stored) == ValueKind.STRIPED) {
           valuesByKey.put(
               counter,
               StoredValues.encodeValue(
@@ -424,16 +434,16 @@ public final class ScanService implements LeaderComponent {
         sizeBytes += computeSize(key, valuesByKey.get(key));
       }
       for (Key key : listRestoredKeys(call)) {
-        if (sizeBytes <= MAX_EARLIER_BYTES && !valuesByKey.containsKey(key)) {
-          valuesByKey.put(key, data.readAt(key, timestamp));
+        if (sizeBytes <= ShardData.MAX_EARLIER_BYTES && !valuesByKey.containsKey(key)) {
+          valuesByKey.put(key, data.readLatest(key));
           sizeBytes += computeSize(key, valuesByKey.get(key));
         }
       }
-      if (sizeBytes > MAX_EARLIER_BYTES) {
+      if (sizeBytes > ShardData.MAX_EARLIER_BYTES) {
         return new ShardCommand.DropSnapshot(id);
       }
       List<StripedKey> stripedKeys =
-          data.listStripedKeys(timestamp, call.firstSlot(), call.endSlot()).stream()
+          changes.getStripedKeys().stream()
               .filter(striped -> !call.counters().contains(striped.key()))
               .toList();
       return new ShardCommand.CompleteSnapshot(
@@ -442,7 +452,7 @@ public final class ScanService implements LeaderComponent {
               timestamp,
               call.firstSlot(),
               call.endSlot(),
-              data.getExpiryHistory().getCutoffAt(timestamp),
+              changes.getCutoff(),
               stripedKeys,
               call.leaseId()),
           List.copyOf(valuesByKey.keySet()),
@@ -469,7 +479,13 @@ public final class ScanService implements LeaderComponent {
   }
 
   @Override
+  public void close() {
+    trackedChanges.close();
+  }
+
+  @Override
   public void tick() {
+    trackedChanges.tick();
     if (!leasesBySnapshot.isEmpty()) {
       leasesBySnapshot.entrySet().stream()
           .filter(lease -> lease.getValue().endMs() <= context.loop.getMonotonicMs())

@@ -85,6 +85,10 @@ public final class SnapshotPins {
     return pinnedBytes;
   }
 
+  boolean hasPin(ShardMessage.PinSnapshot call) {
+    return findPin(call.txnId(), call.waitId()) != null;
+  }
+
   public int size() {
     return pinCount;
   }

@@ -355,7 +355,8 @@ public final class ScanRead extends CoordinatorOperation {
                 range.firstSlot(),
                 range.endSlot(),
                 resumedTimestamp != 0,
-                transaction.getSession().getQuota().getPinCount());
+                transaction.getSession().getQuota().getPinCount(),
+                isLong);
         pinCallsByWaitId.put(pin.waitId(), pin);
         sendCall(pin);
       }
