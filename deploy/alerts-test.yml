@@ -33,6 +33,8 @@ tests:
         values: 0x20 1x20
       - series: 'probekv_credentials_refused{job="probekv"}'
         values: 0x20 1x20
+      - series: 'probekv_audit_failing{job="probekv"}'
+        values: 0x20 1x20
       - series: 'probekv_transaction_duration_seconds_bucket{job="probekv",le="0.05"}'
         values: 0+6000x20 123000+3000x20
       - series: 'probekv_transaction_duration_seconds_bucket{job="probekv",le="0.25"}'
@@ -73,6 +75,7 @@ tests:
           - {labels: '{alertname="ProbeKvSnapshotDropped"}', value: 1}
           - {labels: '{alertname="ProbeKvCertificateExpiring"}', value: 1}
           - {labels: '{alertname="ProbeKvCredentialsRefused"}', value: 1}
+          - {labels: '{alertname="ProbeKvAuditLogFailing"}', value: 1}
   # A leader is reported twice for a minute. Server b stops and its shard moves; then c stops with a whole shard.
   - interval: 1m
     input_series:

@@ -128,3 +128,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps its previous credentials; its log has the cause."
+      - alert: ProbeKvAuditLogFailing
+        expr: probekv_audit_failing == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit log, and will lose events."

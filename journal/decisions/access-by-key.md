@@ -15,7 +15,9 @@ peer message changes, so the cost is the same at 1,000 servers.
 | Filter the entries of each page | Leaks: the cursor is the next key, in plain bytes. |
 | Also encrypt the cursor | Needs a key that all servers share and that survives `renew-server`. With `FROM`, `TO` and `COUNT 1`, whether a page has a cursor still lets a user find other keys by bisection. |
 | Send the patterns to the shard | Least work, but every page carries them, and a shard of 1.1.0 would ignore them. |
-| Read on at the edge until the page ends at the user's own key or between slots | Kept (`FilteredScan`). Within a slot the reply depends only on the user's keys. Time and the slots that have keys remain visible. |
+| Read on at the edge until the page ends at the user's own key or between slots | Built first, and wrong. A scan of the prefix `card:41` with `COUNT 1` ended at the slot of the first match, or else at the shard's end, so a user could spell out other keys byte by byte. A test showed it. |
+| End a page only at fixed slots | Exact, but one step suits no range of sizes: 256 steps are 8 million keys each in a large cluster. |
+| Read on until the user's limit or the scan's end, or else for 4 to 15 further pages of random sizes | Kept (`FilteredScan`). Within a hash tag, and in a store that those pages cover, the reply depends only on the user's keys. Otherwise it shows counts with noise, and time shows them anyway. The manual says so. |
 
 ## Three ways around the check that the first design missed
 

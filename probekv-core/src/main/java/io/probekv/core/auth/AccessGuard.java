@@ -4,6 +4,7 @@ import io.probekv.protocol.Utf8;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -111,7 +112,8 @@ public final class AccessGuard {
   }
 
   /** Returns the filter of one session's replies, or null if the user may see every key. */
-  public @Nullable ReplyFilter createReplyFilter(ReplyFilter.ScanSender scanSender) {
-    return keyChecks == null ? null : new ReplyFilter(grant, scanSender);
+  public @Nullable ReplyFilter createReplyFilter(
+      RandomGenerator random, ReplyFilter.ScanSender scanSender) {
+    return keyChecks == null ? null : new ReplyFilter(grant, random, scanSender);
   }
 }

@@ -9,13 +9,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One page of a scan by a user with key patterns.
  *
- * <p>A cursor contains a key, and whether a page has one shows whether keys follow. So the page is
- * assembled from as many unfiltered ones as it takes to end at a key of the user or between slots.
+ * <p>A cursor contains a key, and where a page ends shows which keys exist. So the page is
+ * assembled from unfiltered ones until it has enough keys of the user, or the scan ends. Failing
+ * that, it ends between two slots, after a random amount of work.
  */
 final class FilteredScan {
   private static final int MAX_PAGE_BYTES = 1 << 20;
@@ -23,14 +25,24 @@ final class FilteredScan {
   /** The least limit of a further page, which may have to pass many keys of other users. */
   private static final int MIN_CONTINUATION_KEYS = 1000;
 
+  private static final int MIN_CONTINUATION_COUNT = 4;
+
   private final KeyPatterns keys;
+  private final RandomGenerator random;
   private final TxnRequest.Scan scan;
   private final TxnRequest.@Nullable LongScan longScan;
   private final List<ScanEntry> entries = new ArrayList<>();
   private long entryBytes;
+  private int remainingContinuationCount;
 
-  FilteredScan(KeyPatterns keys, TxnRequest.Scan scan, TxnRequest.@Nullable LongScan longScan) {
+  FilteredScan(
+      KeyPatterns keys,
+      TxnRequest.Scan scan,
+      TxnRequest.@Nullable LongScan longScan,
+      RandomGenerator random) {
     this.keys = keys;
+    this.random = random;
+    remainingContinuationCount = random.nextInt(MIN_CONTINUATION_COUNT, 4 * MIN_CONTINUATION_COUNT);
     this.scan = scan;
     this.longScan = longScan;
   }
@@ -50,7 +62,7 @@ final class FilteredScan {
       return createPage(page, null);
     }
     int nextSlot = SlotCursor.getSlot(page.nextCursor());
-    if (nextSlot == scan.getFirstSlot()) {
+    if (remainingContinuationCount-- > 0 || nextSlot == scan.getFirstSlot()) {
       return null;
     }
     Key lastKey = entries.isEmpty() ? null : entries.get(entries.size() - 1).key();
@@ -68,7 +80,7 @@ final class FilteredScan {
             null,
             scan.prefix(),
             Objects.requireNonNull(page.nextCursor()),
-            Math.max(scan.limit(), MIN_CONTINUATION_KEYS),
+            random.nextInt(MIN_CONTINUATION_KEYS, 2 * MIN_CONTINUATION_KEYS),
             scan.bounds());
     return longScan == null ? next : new TxnRequest.LongScan(next, 0, longScan.leaseId());
   }

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +36,12 @@ public final class ReplyFilter {
 
   private final String user;
   private final KeyPatterns keys;
+  private final RandomGenerator random;
   private final ScanSender scanSender;
   private final Map<Long, FilteredScan> scansByRequestId = new HashMap<>();
 
-  ReplyFilter(Grant grant, ScanSender scanSender) {
+  ReplyFilter(Grant grant, RandomGenerator random, ScanSender scanSender) {
+    this.random = random;
     user = grant.user();
     keys = grant.keys();
     this.scanSender = scanSender;
@@ -46,9 +49,9 @@ public final class ReplyFilter {
 
   public void recordRequest(long requestId, Request request) {
     if (request instanceof TxnRequest.Scan scan) {
-      scansByRequestId.put(requestId, new FilteredScan(keys, scan, null));
+      scansByRequestId.put(requestId, new FilteredScan(keys, scan, null, random));
     } else if (request instanceof TxnRequest.LongScan longScan) {
-      scansByRequestId.put(requestId, new FilteredScan(keys, longScan.scan(), longScan));
+      scansByRequestId.put(requestId, new FilteredScan(keys, longScan.scan(), longScan, random));
     }
   }
 

@@ -24,6 +24,7 @@ import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.feed.FeedRequest;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,7 +39,8 @@ class AccessGuardTest {
           new Grant("refunds", Role.ADMIN, "", KeyPatterns.parseList("own*"), false),
           "",
           AuditLog.NONE);
-  private final ReplyFilter filter = guard.createReplyFilter((requestId, request) -> {});
+  private final ReplyFilter filter =
+      guard.createReplyFilter(new Random(1), (requestId, request) -> {});
 
   @Test
   void directLocksAndTheirGrantsAreChecked() {

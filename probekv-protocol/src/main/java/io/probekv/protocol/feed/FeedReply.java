@@ -56,7 +56,9 @@ public sealed interface FeedReply {
           continue;
         }
         FeedEntry.Writes writes = content.selectKeys(isSelected);
-        if (!writes.writes().isEmpty()) {
+        if (writes.writes().size() == content.writes().size()) {
+          selected.add(entry);
+        } else if (!writes.writes().isEmpty()) {
           selected.add(FeedEntry.ofWrites(entry.timestamp(), entry.txnId(), writes));
         }
       }

@@ -62,7 +62,9 @@ public final class SessionAccess implements CoordinatorAccess {
     this.loop = loop;
     this.client = client;
     replyFilter =
-        client.keys().isLimited() ? client.guard().createReplyFilter(this::continueScan) : null;
+        client.keys().isLimited()
+            ? client.guard().createReplyFilter(loop.getRandom(), this::continueScan)
+            : null;
     this.session =
         coordinator == null
             ? null

@@ -134,7 +134,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             Addresses.formatAddress(channel.remoteAddress()),
             context.getAuthenticator().getAuditLog());
     guard.recordLogin();
-    replyFilter = guard.createReplyFilter(this::continueScan);
+    replyFilter = guard.createReplyFilter(context.getLoop().getRandom(), this::continueScan);
     context.getAuthenticator().trackGrants(channel, List.of(grant));
     this.expectedClusterId = expectedClusterId;
     transactionRefusal = ConnectionBudget.getTransactionRefusal(channel);

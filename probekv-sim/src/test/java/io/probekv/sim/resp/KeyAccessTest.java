@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,6 +146,18 @@ class KeyAccessTest {
   }
 
   @Test
+  void scanPassesMoreOtherKeysThanOnePageMayRead() {
+    for (int batch = 0; batch < 8; batch++) {
+      String prefix = " secret" + batch + ":";
+      owner.runCommand(
+          IntStream.range(0, 5000)
+              .mapToObj(index -> prefix + index + " 1")
+              .collect(Collectors.joining("", "MSET", "")));
+    }
+    scanReturnsExactlyTheUsersKeys("", 100, "");
+  }
+
+  @Test
   void plainScanReturnsOnlyTheUsersKeys() {
     List<String> expected = storeMixedKeys();
     List<String> keys = new ArrayList<>();
@@ -162,17 +176,19 @@ class KeyAccessTest {
     owner.runCommand("SET {a}:own:1 value");
     Supplier<List<String>> readPages =
         () ->
-            Stream.of("COUNT 1", "COUNT 2", "COUNT 1 FROM {a}:s")
+            Stream.of(
+                    "{a} 0 COUNT 1",
+                    "{a} 0 COUNT 2",
+                    "{a} 0 COUNT 1 FROM {a}:s",
+                    "secret 0 COUNT 1")
                 .map(
                     options ->
                         limited.runCommand(
-                            "TXN.SCAN "
-                                + limited.beginTransaction("READONLY")
-                                + " {a} 0 "
-                                + options))
+                            "TXN.SCAN " + limited.beginTransaction("READONLY") + " " + options))
                 .toList();
     List<String> expected = readPages.get();
     owner.runCommand("MSET {a}:secret1 1 {a}:secret2 1 {a}:secret3 1");
+    IntStream.range(0, 40).forEach(index -> owner.runCommand("SET secret" + index + " 1"));
 
     assertThat(readPages.get()).isEqualTo(expected);
   }
