@@ -29,6 +29,8 @@ tests:
         values: 9000000x20 90000x20
       - series: 'probekv_feed_lag_seconds{job="probekv",loop="0"}'
         values: 0.1x20 120x20
+      - series: 'probekv_standby_lag_seconds{job="probekv"}'
+        values: 0.3x20 30x20
       - series: 'probekv_snapshots_dropped_total{job="probekv"}'
         values: 0x20 1x20
       - series: 'probekv_credentials_refused{job="probekv"}'
@@ -72,6 +74,7 @@ tests:
           - {labels: '{alertname="ProbeKvDiskAlmostFull"}', value: 1}
           - {labels: '{alertname="ProbeKvDiskFull"}', value: 1}
           - {labels: '{alertname="ProbeKvFeedLag"}', value: 1}
+          - {labels: '{alertname="ProbeKvStandbyLag"}', value: 1}
           - {labels: '{alertname="ProbeKvSnapshotDropped"}', value: 1}
           - {labels: '{alertname="ProbeKvCertificateExpiring"}', value: 1}
           - {labels: '{alertname="ProbeKvCredentialsRefused"}', value: 1}

@@ -110,6 +110,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A consumer of the change feed, or a continuous backup, is over a minute behind."
+      - alert: ProbeKvStandbyLag
+        expr: max without (instance) (probekv_standby_lag_seconds) > 10
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The standby is over 10 s behind its primary; 'probekv standby status' has the cause."
       - alert: ProbeKvSnapshotDropped
         expr: increase(probekv_snapshots_dropped_total[1h]) > 0
         for: 0m

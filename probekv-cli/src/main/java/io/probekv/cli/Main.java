@@ -1,5 +1,6 @@
 package io.probekv.cli;
 
+import io.probekv.cli.feed.StandbyCommand;
 import io.probekv.cli.admin.AcceptLossCommand;
 import io.probekv.cli.admin.DrainCommand;
 import io.probekv.cli.admin.InitCommand;
@@ -68,8 +69,8 @@ public final class Main {
             SnapshotCommand.class,
             FeedCommand.class,
             ChangesCommand.class,
-            BackupCommand.class,
-            VerifyBackupCommand.class,
+            StandbyCommand.class,
+ BackupCommand.class, VerifyBackupCommand.class,
             RestoreCommand.class,
             HelpCommand.class));
   }

@@ -1,5 +1,6 @@
 package io.probekv.server;
 
+import io.probekv.server.standby.StandbyAgent;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.probekv.core.node.Node;
@@ -256,6 +257,8 @@ public final class Server {
         new LocalClient(
             settings.advertisedAddress(), assignment.map().clusterId(), settings.tlsDirectory());
     FeedReads feedReads = new FeedReads(localClient);
+    StandbyAgent standbyAgent =
+        StandbyAgent.createForServer(localClient, settings.tlsDirectory(), monitor.getMeters());
     // All nodes exist before any starts, and all have started before any loop ends its turn.
     Phaser barrier = new Phaser(loops.size() + 1);
     for (LoopContext context : loops) {
@@ -288,6 +291,7 @@ public final class Server {
                   node.getCoordinator().prefetchMessages(items);
                 });
             node.start();
+            standbyAgent.watchShards(loop, node.getShardHost());
             if (loop.getLoopIndex() == 0) {
               node.getPlacement()
                   .setWarmUp(onDone -> WarmUp.startThread(() -> loop.execute(onDone)));

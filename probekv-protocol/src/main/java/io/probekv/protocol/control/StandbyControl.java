@@ -21,6 +21,9 @@ public record StandbyControl(
     Rounds rounds) {
   public static final int MAX_PULLER_COUNT = 32;
 
+  /** The first copy divides the slots into this many ranges; a power of two. */
+  public static final int RANGE_COUNT = 256;
+
   /** The stages of a standby, in order. */
   public enum Phase {
     /** It takes a lease and a snapshot on the primary. */
@@ -68,7 +71,15 @@ public record StandbyControl(
    * @param fenceTimestamp the primary has no commit after it; 0 unless it was fenced
    */
   public record Progress(
-      Phase phase, List<Integer> copiedCounts, long sourceOffsetMicros, long fenceTimestamp) {}
+      Phase phase, List<Integer> copiedCounts, long sourceOffsetMicros, long fenceTimestamp) {
+    public int countCopiedRanges() {
+      return copiedCounts.stream().mapToInt(Integer::intValue).sum();
+    }
+
+    public Progress withPhase(Phase value) {
+      return new Progress(value, copiedCounts, sourceOffsetMicros, fenceTimestamp);
+    }
+  }
 
   /**
    * A round is one transaction of the standby, on all its shards, with all the primary's commits up

@@ -1,5 +1,8 @@
 package io.probekv.sim.client;
 
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import io.probekv.protocol.client.Reply;
 import io.probekv.client.ClientInternals;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.core.txn.lifecycle.ReplySink;
@@ -14,12 +17,23 @@ import java.util.concurrent.CompletableFuture;
 public final class SimClusterClients {
   private final SimCluster cluster;
   private final SimLoop clientLoop;
+  private final LongSupplier computeExtraDelayMicros;
   private int unreachableServerId;
   private long requestCount;
 
   public SimClusterClients(SimCluster cluster) {
+    this(cluster, SimLoop.startIsolatedLoop(cluster.getSimulator(), 0), () -> 0);
+  }
+
+  /**
+   * Creates clients that run on {@code clientLoop}. Each of their messages takes longer by {@code
+   * computeExtraDelayMicros}, which must keep their order.
+   */
+  public SimClusterClients(
+      SimCluster cluster, SimLoop clientLoop, LongSupplier computeExtraDelayMicros) {
     this.cluster = cluster;
-    clientLoop = SimLoop.startIsolatedLoop(cluster.getSimulator(), 0);
+    this.clientLoop = clientLoop;
+    this.computeExtraDelayMicros = computeExtraDelayMicros;
   }
 
   public ProbeKvClient createClient(ClusterMap map) {
@@ -55,17 +69,28 @@ public final class SimClusterClients {
       @Override
       public void sendRequest(long requestId, Request request) {
         requestCount++;
-        connection.sendRequest(
-            request,
-            reply ->
-                clientLoop.submitTask(
-                    connection.isOpen() ? () -> replies.sendReply(requestId, reply) : onReset));
+        Consumer<Reply> onReply =
+            reply -> {
+              Runnable task =
+                  connection.isOpen() ? () -> replies.sendReply(requestId, reply) : onReset;
+              runAfterDelay(() -> clientLoop.submitTask(task));
+            };
+        runAfterDelay(() -> connection.sendRequest(request, onReply));
       }
 
       @Override
       public void close() {
-        connection.close();
+        runAfterDelay(connection::close);
       }
     };
+  }
+
+  private void runAfterDelay(Runnable task) {
+    long delayMicros = computeExtraDelayMicros.getAsLong();
+    if (delayMicros == 0) {
+      task.run();
+    } else {
+      cluster.getSimulator().scheduleMicros(delayMicros, task);
+    }
   }
 }

@@ -91,15 +91,25 @@ final class FaultSchedule {
         sequences.runSequence();
         continue;
       }
-      startBurst();
-      simulator.runForMs(random.nextLong(40));
-      scheduleFault(simulator.drawElement(faults));
-      simulator.runForMs(random.nextLong(maxGapMs));
+      runRandomFault(maxGapMs);
     }
     // Outcomes are forgotten and replicas rebuilt only during long faults.
     if (simulator.drawBoolean(0.1)) {
       simulator.tryRunUntil(45_000, undoTasks::isEmpty);
     }
+    endFaults();
+  }
+
+  /** Starts some load and one fault, and runs the simulator for up to {@code maxGapMs}. */
+  void runRandomFault(long maxGapMs) {
+    startBurst();
+    simulator.runForMs(random.nextLong(40));
+    scheduleFault(simulator.drawElement(faults));
+    simulator.runForMs(random.nextLong(maxGapMs));
+  }
+
+  /** Undoes every fault except permanent clock skew. */
+  void endFaults() {
     healed = true;
     List.copyOf(undoTasks.keySet()).forEach(this::undoFault);
     simulator.runForMs(SETTLE_MS);

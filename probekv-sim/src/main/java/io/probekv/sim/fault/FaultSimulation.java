@@ -136,7 +136,7 @@ public final class FaultSimulation {
     coverage.addCount("virtual seconds", simulator.getNowMs() / 1000);
   }
 
-  private static SimCluster.Settings drawSettings(
+  static SimCluster.Settings drawSettings(
       Simulator simulator, @Nullable OverloadProfile overload) {
     RandomGenerator random = simulator.getRandom();
     PlacementSettings placement =

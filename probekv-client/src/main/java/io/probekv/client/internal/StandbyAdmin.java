@@ -1,0 +1,273 @@
+package io.probekv.client.internal;
+
+import io.probekv.client.AsyncTransaction;
+import io.probekv.transport.ClientThreads;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.time.Duration;
+import io.probekv.protocol.Key;
+import java.util.List;
+import java.util.function.Predicate;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.control.ShardRequest;
+import io.probekv.protocol.control.ShardResult;
+import io.probekv.protocol.control.StandbyControl;
+import io.probekv.protocol.control.StandbyRequest;
+import java.util.function.Supplier;
+import io.probekv.client.TransactionOptions;
+import io.probekv.protocol.control.WriteMode;
+
+/**
+ * The operations of {@code probekv standby}. The servers do the work, so each can be interrupted
+ * and repeated.
+ */
+public final class StandbyAdmin {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final long POLL_INTERVAL_MICROS = 100_000;
+
+  private final ProbeKvClient client;
+  private final ShardControl shards;
+  private final Consumer<StandbyStatus> onProgress;
+
+  /** {@code onProgress} gets each status that an operation reads while it waits. */
+  public StandbyAdmin(ProbeKvClient client, Consumer<StandbyStatus> onProgress) {
+    this.client = client;
+    this.onProgress = onProgress;
+    shards = ShardControl.of(client);
+  }
+
+  public CompletableFuture<StandbyStatus> fetchStatus() {
+    return fetchState().thenApply(StandbyStatus::of);
+  }
+
+  /**
+   * Makes the empty cluster follow {@code source}, or gives a standby those addresses. It completes
+   * once the first copy has started.
+   *
+   * @param newId random and not 0; unused if an earlier call has chosen one
+   */
+  public CompletableFuture<StandbyStatus> start(String source, long newId) {
+    return fetchState()
+        .thenCompose(
+            state -> {
+              WriteMode mode = state.mode();
+              boolean isStandby = mode.kind() == WriteMode.Kind.STANDBY;
+              if (isStandby && state.standby() != null && state.standby().id() == mode.ownerId()) {
+                return CompletableFuture.completedFuture(mode.ownerId());
+              }
+              return isStandby
+                  ? claimCluster(newId)
+                  : requireEmpty().thenCompose(unused -> claimCluster(newId));
+            })
+        .thenCompose(
+            id ->
+                configure(id, source, StandbyControl.Goal.FOLLOW)
+                    .thenCompose(state -> awaitConnection(id)));
+  }
+
+  /** Completes once the first copy is complete. */
+  public CompletableFuture<StandbyStatus> awaitCopy() {
+    return awaitStatus(status -> status.state() != StandbyStatus.State.COPYING)
+        .thenApply(status -> requireUnbroken(status, ""));
+  }
+
+  /** Completes once every shard accepts writes. */
+  public CompletableFuture<StandbyStatus> promote(boolean fencesSource) {
+    String remedy = ", or promote this one with --no-fence and lose the later commits";
+    return fetchState()
+        .thenCompose(
+            state -> {
+              if (state.standby() == null || StandbyStatus.of(state).source() == null) {
+                throw new IllegalStateException("the cluster is not a standby");
+              }
+              if (fencesSource) {
+                requireUnbroken(StandbyStatus.of(state), remedy);
+              }
+              return configure(
+                  state.standby().id(),
+                  "",
+                  fencesSource
+                      ? StandbyControl.Goal.PROMOTE
+                      : StandbyControl.Goal.PROMOTE_WITHOUT_FENCE);
+            })
+        .thenCompose(
+            state ->
+                awaitStatus(
+                    status -> {
+                      if (fencesSource) {
+                        requireUnbroken(status, remedy);
+                      }
+                      return status.state() == StandbyStatus.State.PROMOTED
+                          || status.source() == null;
+                    }))
+        .thenCompose(status -> awaitWritable().thenApply(unused -> status));
+  }
+
+  /** Lets a fenced primary accept writes again. The standby that fenced it cannot do so again. */
+  public CompletableFuture<Boolean> unfence() {
+    return shards
+        .sendToAll(new ShardRequest.GetState(), TIMEOUT)
+        .thenCompose(
+            results ->
+                results.stream()
+                    .map(ShardResult::mode)
+                    .filter(mode -> mode.kind() == WriteMode.Kind.FENCED)
+                    .findAny()
+                    .map(mode -> releaseMode(mode.ownerId()).thenCompose(unused -> unfence()))
+                    .map(rest -> rest.thenApply(unused -> true))
+                    .orElse(CompletableFuture.completedFuture(false)));
+  }
+
+  private CompletableFuture<ShardResult> fetchState() {
+    return shards.sendToFirst(new ShardRequest.GetState(), TIMEOUT);
+  }
+
+  private CompletableFuture<ShardResult> configure(
+      long id, String source, StandbyControl.Goal goal) {
+    return shards.sendToFirst(
+        new StandbyRequest.Configure(id, new StandbyControl.Settings(source, goal)), TIMEOUT);
+  }
+
+  /** Stops all writes, checks that none preceded that, and returns the standby's id. */
+  private CompletableFuture<Long> claimCluster(long newId) {
+    return shards
+        .sendToFirst(createClaim(newId), TIMEOUT)
+        .thenCompose(
+            first -> {
+              long id = requireStandby(first.mode()).ownerId();
+              return shards
+                  .sendToAll(createClaim(id), TIMEOUT)
+                  .thenAccept(results -> results.forEach(result -> requireStandby(result.mode())))
+                  .thenCompose(unused -> requireEmpty())
+                  .thenApply(unused -> id)
+                  .exceptionallyCompose(error -> releaseIfRefused(id, error));
+            });
+  }
+
+  /** After any other failure, a repeat of the command continues. */
+  private CompletableFuture<Long> releaseIfRefused(long id, Throwable error) {
+    CompletableFuture<Long> failure = CompletableFuture.failedFuture(error);
+    return ClientThreads.unwrapFailure(error) instanceof IllegalStateException
+        ? releaseMode(id).thenCompose(unused -> failure)
+        : failure;
+  }
+
+  private static ShardRequest createClaim(long id) {
+    return new ShardRequest.SetWriteMode(WriteMode.of(WriteMode.Kind.STANDBY, id), 0);
+  }
+
+  private static WriteMode requireStandby(WriteMode mode) {
+    if (mode.kind() != WriteMode.Kind.STANDBY) {
+      throw new IllegalStateException("cannot start a standby: " + mode.describeCluster());
+    }
+    return mode;
+  }
+
+  private CompletableFuture<List<ShardResult>> releaseMode(long ownerId) {
+    return shards.sendToAll(
+        new ShardRequest.SetWriteMode(WriteMode.of(WriteMode.Kind.READ_WRITE, ownerId), 0), TIMEOUT);
+  }
+
+  private CompletableFuture<Boolean> requireEmpty() {
+    return client
+        .runTransactionAsync(
+            TransactionOptions.READ_ONLY, transaction -> findFirstEntry(transaction, new byte[0]))
+        .thenApply(
+            entries -> {
+              if (!entries.isEmpty()) {
+                throw new IllegalStateException(
+                    "a standby must start empty, but the cluster has key " + entries.get(0).key());
+              }
+              return true;
+            });
+  }
+
+  private static CompletableFuture<List<ScanEntry>> findFirstEntry(
+      AsyncTransaction transaction, byte[] cursor) {
+    return transaction
+        .scanPage(Key.of(""), cursor, 1)
+        .thenCompose(
+            page ->
+                page.entries().isEmpty() && page.nextCursor() != null
+                    ? findFirstEntry(transaction, page.nextCursor())
+                    : CompletableFuture.completedFuture(page.entries()));
+  }
+
+  /** If the servers cannot use the source, the cluster becomes an ordinary empty one again. */
+  private CompletableFuture<StandbyStatus> awaitConnection(long id) {
+    return awaitStatus(
+            status ->
+                status.state() != StandbyStatus.State.CONNECTING || !status.problems().isEmpty())
+        .thenCompose(
+            status -> {
+              if (status.state() == StandbyStatus.State.PRIMARY) {
+                throw new IllegalStateException("another command has cancelled the start");
+              }
+              if (status.state() != StandbyStatus.State.CONNECTING) {
+                return CompletableFuture.completedFuture(status);
+              }
+              return configure(id, "", StandbyControl.Goal.PROMOTE_WITHOUT_FENCE)
+                  .thenCompose(state -> awaitWritable())
+                  .thenCompose(
+                      unused ->
+                          CompletableFuture.failedFuture(
+                              new IllegalStateException(
+                                  "the servers cannot follow the source: "
+                                      + status.problems().get(0))));
+            });
+  }
+
+  private static StandbyStatus requireUnbroken(StandbyStatus status, String remedy) {
+    if (status.state() == StandbyStatus.State.BROKEN) {
+      throw new IllegalStateException(String.join("; ", status.problems()) + remedy);
+    }
+    return status;
+  }
+
+  private CompletableFuture<StandbyStatus> awaitStatus(Predicate<StandbyStatus> isReached) {
+    return pollUntil(
+        this::fetchStatus,
+        status -> {
+          onProgress.accept(status);
+          return isReached.test(status);
+        });
+  }
+
+  private CompletableFuture<List<ShardResult>> awaitWritable() {
+    return pollUntil(
+        () -> shards.sendToAll(new ShardRequest.GetState(), TIMEOUT),
+        results ->
+            results.stream().allMatch(result -> result.mode().kind() != WriteMode.Kind.STANDBY));
+  }
+
+  private <T> CompletableFuture<T> pollUntil(
+      Supplier<CompletableFuture<T>> fetch, Predicate<T> isReached) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    pollOnce(fetch, isReached, result);
+    return result;
+  }
+
+  private <T> void pollOnce(
+      Supplier<CompletableFuture<T>> fetch, Predicate<T> isReached, CompletableFuture<T> result) {
+    FeedTransport transport = shards.getTransport();
+    Runnable repeat = () -> pollOnce(fetch, isReached, result);
+    var unused =
+        fetch
+            .get()
+            .thenAccept(
+                value -> {
+                  if (isReached.test(value)) {
+                    result.complete(value);
+                  } else {
+                    transport.execute(() -> transport.schedule(POLL_INTERVAL_MICROS, repeat));
+                  }
+                })
+            .whenComplete(
+                (value, error) -> {
+                  if (error != null) {
+                    result.completeExceptionally(error);
+                  }
+                });
+  }
+}

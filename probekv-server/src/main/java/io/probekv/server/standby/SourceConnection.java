@@ -1,0 +1,57 @@
+package io.probekv.server.standby;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.protocol.control.StandbyControl;
+
+/** One server's client of the primary, which its workers share. */
+final class SourceConnection {
+  private final StandbyAgent.SourceConnector connector;
+  private @Nullable CompletableFuture<ProbeKvClient> client;
+  private long standbyId;
+  private String addresses = "";
+
+  SourceConnection(StandbyAgent.SourceConnector connector) {
+    this.connector = connector;
+  }
+
+  static String getSnapshotName(long standbyId) {
+    return "standby-" + HexFormat.of().toHexDigits(standbyId);
+  }
+
+  /** Connects, unless an earlier call has for the same settings. It may complete on any thread. */
+  CompletableFuture<ProbeKvClient> getClient(StandbyControl control) {
+    long clusterId = control.plan() == null ? 0 : control.getPlan().sourceClusterId();
+    boolean isReusable =
+        client != null
+            && !client.isCompletedExceptionally()
+            && standbyId == control.id()
+            && addresses.equals(control.settings().source())
+            && (clusterId == 0
+                || !client.isDone()
+                || client.join().getClusterMap().clusterId() == clusterId);
+    if (client == null || !isReusable) {
+      close();
+      standbyId = control.id();
+      addresses = control.settings().source();
+      client = connector.connect(addresses, clusterId);
+    }
+    return client.thenApply(connected -> requireCluster(connected, clusterId));
+  }
+
+  void close() {
+    if (client != null) {
+      var unused = client.thenAccept(ProbeKvClient::close);
+      client = null;
+    }
+  }
+
+  private static ProbeKvClient requireCluster(ProbeKvClient connected, long clusterId) {
+    if (clusterId != 0 && connected.getClusterMap().clusterId() != clusterId) {
+      throw new IllegalStateException("the source's addresses belong to another cluster");
+    }
+    return connected;
+  }
+}

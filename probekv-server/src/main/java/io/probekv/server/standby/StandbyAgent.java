@@ -1,0 +1,145 @@
+package io.probekv.server.standby;
+
+import java.nio.file.Files;
+import io.probekv.server.client.LocalClient;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import io.micrometer.core.instrument.Gauge;
+import java.util.LinkedHashMap;
+import java.util.List;
+import io.probekv.core.runtime.Loop;
+import java.util.Map;
+import io.micrometer.core.instrument.MeterRegistry;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.core.shard.Shard;
+import io.probekv.client.internal.ShardControl;
+import io.probekv.core.shard.ShardHost;
+import io.probekv.protocol.control.StandbyControl;
+import io.probekv.protocol.control.StandbyRequest;
+import java.util.function.Supplier;
+
+/**
+ * Runs the workers of one server. The leader of the first shard runs the {@link RoundDriver}, and
+ * the leaders of the plan's shards each run a {@link Puller}, so they fail over with their shards.
+ * In a cluster that is no standby, it starts no thread.
+ */
+public final class StandbyAgent {
+  private static final long SCAN_INTERVAL_MS = 200;
+  private static final String SOURCE_DIRECTORY = "source";
+
+  /** Opens a client of the primary. */
+  public interface SourceConnector {
+    /** {@code clusterId} is the only cluster to accept, or 0 for any. */
+    CompletableFuture<ProbeKvClient> connect(String addresses, long clusterId);
+  }
+
+  /** {@code partitionIndex} is that of a puller, or {@link StandbyRequest.Report#DRIVER}. */
+  private record Duty(long standbyId, int partitionIndex) {}
+
+  private final Supplier<CompletableFuture<ProbeKvClient>> getLocalClient;
+  private final Map<Integer, List<Duty>> dutiesByLoop = new ConcurrentSkipListMap<>();
+
+  // These are used on the loop of the local client.
+  private final SourceConnection source;
+  private final Map<Duty, StandbyWorker> workers = new LinkedHashMap<>();
+
+  private volatile @Nullable StandbyWorker driver;
+
+  /** {@code getLocalClient} returns a client of the server's own cluster, with one loop. */
+  public StandbyAgent(
+      Supplier<CompletableFuture<ProbeKvClient>> getLocalClient,
+      SourceConnector connector,
+      MeterRegistry meters) {
+    this.getLocalClient = getLocalClient;
+    source = new SourceConnection(connector);
+    Gauge.builder("probekv.standby.lag.seconds", this, StandbyAgent::computeLagSeconds)
+        .register(meters);
+  }
+
+  /**
+   * Creates the agent of a process. With TLS, it presents to the primary the credentials in {@code
+   * source/} of {@code tlsDirectory}, or without those the server's own.
+   */
+  public static StandbyAgent createForServer(
+      LocalClient localClient, @Nullable Path tlsDirectory, MeterRegistry meters) {
+    return new StandbyAgent(
+        localClient::getClientAsync,
+        (addresses, clusterId) ->
+            LocalClient.connectAsync(
+                addresses,
+                clusterId,
+                tlsDirectory != null && Files.isDirectory(tlsDirectory.resolve(SOURCE_DIRECTORY))
+                    ? tlsDirectory.resolve(SOURCE_DIRECTORY)
+                    : tlsDirectory),
+        meters);
+  }
+
+  /** Follows the leaderships of {@code host} until its loop stops. Is called on that loop. */
+  public void watchShards(Loop loop, ShardHost host) {
+    loop.schedule(SCAN_INTERVAL_MS, () -> watchShards(loop, host));
+    List<Duty> duties = new ArrayList<>(0);
+    for (Shard shard : host.getShards()) {
+      StandbyControl control = shard.isLeader() ? shard.findStandby() : null;
+      if (control != null) {
+        addDuties(shard.getFirstSlot(), control, duties);
+      }
+    }
+    List<Duty> previous = dutiesByLoop.put(loop.getLoopIndex(), duties);
+    if (!duties.isEmpty() || (previous != null && !previous.isEmpty())) {
+      var unused =
+          getLocalClient
+              .get()
+              .thenAccept(
+                  client ->
+                      ShardControl.of(client).getTransport().execute(() -> updateWorkers(client)));
+    }
+  }
+
+  private static void addDuties(int firstSlot, StandbyControl control, List<Duty> duties) {
+    if (firstSlot == 0 && control.getPhase() != StandbyControl.Phase.DETACHED) {
+      duties.add(new Duty(control.id(), StandbyRequest.Report.DRIVER));
+    }
+    int partitionIndex =
+        control.plan() == null ? -1 : control.getPlan().pullerSlots().indexOf(firstSlot);
+    if (partitionIndex >= 0 && !control.isPromoted()) {
+      duties.add(new Duty(control.id(), partitionIndex));
+    }
+  }
+
+  private void updateWorkers(ProbeKvClient client) {
+    List<Duty> duties = dutiesByLoop.values().stream().flatMap(List::stream).toList();
+    for (Duty duty : List.copyOf(workers.keySet())) {
+      if (!duties.contains(duty)) {
+        Objects.requireNonNull(workers.remove(duty)).stop();
+      }
+    }
+    StandbyWorker currentDriver = null;
+    for (Duty duty : duties) {
+      StandbyWorker worker = workers.computeIfAbsent(duty, unused -> startWorker(client, duty));
+      currentDriver = worker instanceof RoundDriver ? worker : currentDriver;
+    }
+    driver = currentDriver;
+    if (workers.isEmpty()) {
+      source.close();
+    }
+  }
+
+  private StandbyWorker startWorker(ProbeKvClient client, Duty duty) {
+    ShardControl shards = ShardControl.of(client);
+    StandbyWorker worker =
+        duty.partitionIndex() == StandbyRequest.Report.DRIVER
+            ? new RoundDriver(shards, source, duty.standbyId())
+            : new Puller(shards, source, duty.standbyId(), duty.partitionIndex());
+    worker.start();
+    return worker;
+  }
+
+  private double computeLagSeconds() {
+    StandbyWorker current = driver;
+    return current == null ? 0 : current.computeLagMicros() / 1e6;
+  }
+}

@@ -1,0 +1,198 @@
+package io.probekv.server.standby;
+
+import java.util.concurrent.CancellationException;
+import io.probekv.transport.ClientThreads;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.probekv.client.internal.FeedTransport;
+import java.util.function.Function;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.probekv.protocol.Printable;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.internal.ShardControl;
+import io.probekv.protocol.control.ShardResult;
+import io.probekv.protocol.control.StandbyControl;
+import io.probekv.protocol.control.StandbyRequest;
+
+/**
+ * Repeats a step on the loop of the local client, and reports to the first shard, which answers with
+ * the standby's control.
+ */
+abstract class StandbyWorker {
+  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Logger LOG = LoggerFactory.getLogger(StandbyWorker.class);
+  private static final long REPORT_INTERVAL_MICROS = 500_000;
+  private static final long RETRY_DELAY_MICROS = 500_000;
+  private static final long LOG_INTERVAL_MICROS = 60_000_000;
+  private static final int MAX_PROBLEM_LENGTH = 1000;
+
+  /** An answer of the first shard, and the monotonic time of its arrival. */
+  private record Answer(ShardResult result, StandbyControl control, long receivedMicros) {}
+
+  final ShardControl shards;
+  final FeedTransport transport;
+  final long standbyId;
+  final int partitionIndex;
+  private final SourceConnection source;
+  private volatile @Nullable Answer answer;
+  private @Nullable Throwable stepError;
+  private long nextLogMicros = Long.MIN_VALUE;
+  private boolean isStopped;
+
+  StandbyWorker(ShardControl shards, SourceConnection source, long standbyId, int partitionIndex) {
+    this.shards = shards;
+    this.source = source;
+    this.standbyId = standbyId;
+    this.partitionIndex = partitionIndex;
+    transport = shards.getTransport();
+  }
+
+  /** Does some work, and returns the delay before the next step, in microseconds. */
+  abstract CompletableFuture<Long> runStep();
+
+  /** Releases what the steps hold, after one has failed and at the end. */
+  void discardState() {}
+
+  int getCopiedCount() {
+    return 0;
+  }
+
+  long getStagedTimestamp() {
+    return 0;
+  }
+
+  /** Returns why the worker makes no progress although its steps succeed, or null. */
+  abstract @Nullable Throwable findDelayCause();
+
+  final void start() {
+    transport.schedule(0, this::reportPeriodically);
+    transport.schedule(0, () -> continueWith(sendReport()));
+  }
+
+  final void stop() {
+    isStopped = true;
+    discardState();
+  }
+
+  final boolean isStopped() {
+    return isStopped || transport.isClosed();
+  }
+
+  /** Any thread may call it. It is 0 until the first copy is complete. */
+  final long computeLagMicros() {
+    return answer == null || getControl().isCopying()
+        ? 0
+        : getControl().computeLagMicros(estimateClusterTime());
+  }
+
+  final StandbyControl getControl() {
+    return Objects.requireNonNull(answer).control();
+  }
+
+  final List<StandbyRequest.Report> getReports() {
+    return Objects.requireNonNull(answer).result().reports();
+  }
+
+  final long estimateClusterTime() {
+    Answer last = Objects.requireNonNull(answer);
+    return last.result().timestamp() + transport.getNowMicros() - last.receivedMicros();
+  }
+
+  /** Calls the primary. The result completes on this worker's loop. */
+  final <T> CompletableFuture<T> callSource(Function<ProbeKvClient, CompletableFuture<T>> call) {
+    if (isStopped()) {
+      return CompletableFuture.failedFuture(new CancellationException("the worker has stopped"));
+    }
+    return moveToLoop(source.getClient(getControl()).thenCompose(call));
+  }
+
+  final <T> CompletableFuture<T> moveToLoop(CompletableFuture<T> future) {
+    return future.whenCompleteAsync((result, error) -> {}, transport::execute);
+  }
+
+  /** Sends {@code request} to the first shard, and takes its answer. */
+  final CompletableFuture<Long> sendToFirst(StandbyRequest request) {
+    return shards
+        .sendToFirst(request, REQUEST_TIMEOUT)
+        .thenApply(
+            result -> {
+              StandbyControl control = Objects.requireNonNull(result.standby());
+              if (answer == null || control.version() >= getControl().version()) {
+                answer = new Answer(result, control, transport.getNowMicros());
+              }
+              return 0L;
+            });
+  }
+
+  final CompletableFuture<Long> sendReport() {
+    Throwable error = stepError != null ? stepError : findDelayCause();
+    Throwable cause = error == null ? null : ClientThreads.unwrapFailure(error);
+    String problem = cause == null ? "" : describeError(cause);
+    if (cause != null && transport.getNowMicros() >= nextLogMicros) {
+      nextLogMicros = transport.getNowMicros() + LOG_INTERVAL_MICROS;
+      LOG.warn("The standby waits: {}", Printable.escapeText(problem));
+    }
+    return sendToFirst(
+        new StandbyRequest.Report(
+            standbyId,
+            partitionIndex,
+            getCopiedCount(),
+            getStagedTimestamp(),
+            problem,
+            cause instanceof StandbyBrokenException));
+  }
+
+  private static String describeError(Throwable cause) {
+    String text = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    return text.substring(0, Math.min(text.length(), MAX_PROBLEM_LENGTH));
+  }
+
+  /** Keeps a report current while a step waits. */
+  private void reportPeriodically() {
+    if (!isStopped()) {
+      var unused =
+          sendReport()
+              .whenComplete(
+                  (delay, error) ->
+                      transport.schedule(REPORT_INTERVAL_MICROS, this::reportPeriodically));
+    }
+  }
+
+  private void continueWith(CompletableFuture<Long> step) {
+    var unused =
+        step.whenComplete(
+            (delayMicros, error) -> {
+              if (error != null || isStopped()) {
+                discardState();
+              }
+              if (error == null) {
+                transport.schedule(delayMicros, this::startStep);
+              } else {
+                stepError = error;
+                transport.schedule(RETRY_DELAY_MICROS, this::restartSteps);
+              }
+            });
+  }
+
+  private void restartSteps() {
+    if (!isStopped()) {
+      continueWith(sendReport());
+    }
+  }
+
+  private void startStep() {
+    if (!isStopped()) {
+      continueWith(CompletableFuture.completedFuture(0L).thenCompose(unused -> runStep()));
+    }
+  }
+
+  /** Records that a step has achieved something, so the last failure no longer matters. */
+  final void clearError() {
+    stepError = null;
+  }
+}

@@ -1,0 +1,239 @@
+package io.probekv.sim.fault;
+
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import io.probekv.sim.batch.Coverage;
+import java.time.Duration;
+import io.probekv.bench.history.FeedAudit;
+import io.probekv.client.feed.FeedBatch;
+import io.probekv.client.feed.FeedCommit;
+import io.probekv.client.feed.FeedCursor;
+import io.probekv.client.feed.FeedOptions;
+import java.util.function.Function;
+import io.probekv.protocol.Key;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.function.Predicate;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.sim.SeedRange;
+import io.probekv.client.internal.ShardControl;
+import io.probekv.protocol.control.ShardRequest;
+import io.probekv.protocol.control.ShardResult;
+import io.probekv.sim.cluster.SimCluster;
+import io.probekv.sim.client.SimClusterClients;
+import io.probekv.sim.load.SimLoad;
+import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.client.SimStandby;
+import io.probekv.sim.Simulator;
+import io.probekv.client.internal.StandbyAdmin;
+import io.probekv.sim.load.StandbyReads;
+import io.probekv.client.internal.StandbyStatus;
+import io.probekv.sim.load.StripeChurn;
+import io.probekv.client.feed.Subscription;
+import io.probekv.client.TransactionOptions;
+import io.probekv.protocol.Write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/**
+ * One seed of a primary under load and its standby, with faults on both and on their link, and then
+ * a promotion. The primary's change feed is the reference for every read of the standby.
+ */
+public final class StandbySimulation {
+  private static final long MAX_PROMOTION_MS = 10_000;
+  private static final long TIMEOUT_MS = 180_000;
+
+  /** The state of the primary during the promotion. */
+  private enum Ending {
+    HEALTHY,
+    /** The faults of both clusters continue. */
+    FAULTY,
+    POWER_LOSS,
+    CUT_OFF
+  }
+
+  private final Simulator simulator;
+  private final Coverage coverage;
+  private final SimCluster primary;
+  private final SimCluster standby;
+  private final SimStandby link;
+  private final SimClusterClients clients;
+  private final ProbeKvClient primaryClient;
+  private final ProbeKvClient standbyClient;
+  private final StandbyAdmin admin;
+  private final SimLoad load;
+  private final Key prefix;
+  private final StandbyReads reads;
+  private final List<FaultSchedule> schedules = new ArrayList<>();
+
+  private StandbySimulation(Simulator simulator, Coverage coverage) {
+    this.simulator = simulator;
+    this.coverage = coverage;
+    primary = startCluster();
+    standby = startCluster();
+    link = new SimStandby(primary, standby);
+    clients = new SimClusterClients(primary);
+    primaryClient = clients.createClient(primary.getMap());
+    standbyClient = new SimClusterClients(standby).createClient(standby.getMap());
+    admin = new StandbyAdmin(standbyClient, status -> {});
+    load = new SimLoad(primary);
+    prefix = load.getHistory().getKeySpace().getPrefix();
+    reads = new StandbyReads(simulator, standbyClient, prefix);
+  }
+
+  /** Throws if a check fails or production code throws. */
+  public static void runSeed(Simulator simulator, Coverage coverage) {
+    new StandbySimulation(simulator, coverage).run();
+  }
+
+  private SimCluster startCluster() {
+    SimCluster cluster = new SimCluster(simulator, FaultSimulation.drawSettings(simulator, null));
+    long skewMs = simulator.drawElement(List.of(0, 200, 60_000));
+    cluster.getServers().forEach(server -> server.setClockSkewMs(skewMs));
+    cluster.waitUntilHealthy();
+    return cluster;
+  }
+
+  private void run() {
+    long startTimestamp =
+        clients
+            .awaitResult(primaryClient.getFeedAdmin().setRetentionAsync(Duration.ofDays(1), false))
+            .startTimestamp();
+    load.startClient(Integer.MAX_VALUE, 100);
+    if (SeedRange.STRIPES.containsSeed(simulator.getSeed())) {
+      new StripeChurn(primary);
+    }
+    simulator.runForMs(simulator.getRandom().nextLong(3000));
+    clients.awaitResult(admin.start("primary:7400", 1));
+    reads.startReader();
+    reads.startReader();
+    schedules.add(new FaultSchedule(primary, load, coverage));
+    schedules.add(new FaultSchedule(standby, load, coverage));
+    runFaults(simulator.getRandom().nextInt(6, 24));
+
+    Ending ending = simulator.drawElement(List.of(Ending.values()));
+    StandbyStatus status = promoteStandby(ending);
+    reads.stop();
+    endFaults();
+    Map<Key, byte[]> values = clients.awaitResult(reads.scanKeys(TransactionOptions.READ_ONLY));
+    awaitFence();
+    List<FeedCommit> commits = readFeed(startTimestamp);
+
+    long timestamp = Objects.requireNonNull(status.timestamp());
+    assertThat(FeedAudit.findDifference(FeedAudit.replayCommits(commits, prefix, timestamp), values))
+        .as("a differing key after the promotion at %d", timestamp)
+        .isNull();
+    long lostCount = commits.stream().filter(commit -> commit.timestamp() > timestamp).count();
+    assertThat(lostCount == 0 || !status.lossless()).as("no loss was reported").isTrue();
+    assertThat(status.lossless() || ending != Ending.HEALTHY).as("nothing is lost").isTrue();
+    reads.checkReads(commits, coverage);
+    EndChecks checks = new EndChecks(standby);
+    standby.waitUntilResolved("replicas differ", 30_000, () -> checks.findDivergence(values.keySet()));
+    checkRoles();
+    coverage.addCount("promotions " + ending + (status.lossless() ? ", lossless" : ""), 1);
+    coverage.addCount("commits on the primary", commits.size());
+    coverage.addCount("commits after the promotion's timestamp", lostCount);
+  }
+
+  private void runFaults(int count) {
+    long maxGapMs = 500L << simulator.getRandom().nextInt(4);
+    for (int i = 0; i < count; i++) {
+      if (simulator.drawBoolean(0.1)) {
+        link.interruptLink(simulator.getRandom().nextLong(250L << simulator.getRandom().nextInt(7)));
+      }
+      simulator.drawElement(schedules).runRandomFault(maxGapMs);
+    }
+  }
+
+  private void endFaults() {
+    schedules.forEach(FaultSchedule::endFaults);
+    primary.getServers().forEach(SimServer::start);
+    primary.waitUntilHealthy();
+    standby.waitUntilHealthy();
+  }
+
+  private StandbyStatus promoteStandby(Ending ending) {
+    if (ending != Ending.FAULTY || fetchStatusOrNull(StandbyStatus::lagMs) == null) {
+      endFaults();
+      awaitStatus("the standby lags", status -> status.lagMs() != null && status.lagMs() < 1000);
+    }
+    if (ending == Ending.POWER_LOSS) {
+      primary.getServers().forEach(SimServer::cutPower);
+    } else if (ending == Ending.CUT_OFF) {
+      link.interruptLink(2 * MAX_PROMOTION_MS);
+    }
+    long startMs = simulator.getNowMs();
+    while (true) {
+      CompletableFuture<StandbyStatus> promotion = admin.promote(true);
+      if (ending == Ending.FAULTY) {
+        runFaults(4);
+        endFaults();
+      }
+      simulator.runUntil("the promotion", TIMEOUT_MS, promotion::isDone);
+      if (ending != Ending.FAULTY) {
+        assertThat(simulator.getNowMs() - startMs).as("promotion").isLessThan(MAX_PROMOTION_MS);
+      }
+      // A long fault can outlast the command, which the operator then repeats.
+      if (ending != Ending.FAULTY
+          || !promotion.isCompletedExceptionally()
+          || simulator.getNowMs() - startMs > TIMEOUT_MS) {
+        return clients.awaitResult(promotion);
+      }
+    }
+  }
+
+  private <T> @Nullable T fetchStatusOrNull(Function<StandbyStatus, @Nullable T> getField) {
+    return clients.awaitResult(admin.fetchStatus().thenApply(getField).exceptionally(error -> null));
+  }
+
+  private void awaitStatus(String category, Predicate<StandbyStatus> isReached) {
+    long deadlineMs = simulator.getNowMs() + TIMEOUT_MS;
+    StandbyStatus status;
+    while (!isReached.test(status = clients.awaitResult(admin.fetchStatus()))) {
+      if (simulator.getNowMs() > deadlineMs) {
+        throw new AssertionError(category + ": " + status);
+      }
+      simulator.runForMs(200);
+    }
+  }
+
+  /** Also checks that the fence survives a restart of all servers. */
+  private void awaitFence() {
+    awaitStatus("the former primary is not fenced", StandbyStatus::sourceFenced);
+    primary.getServers().forEach(SimServer::cutPower);
+    primary.getServers().forEach(SimServer::start);
+    primary.waitUntilHealthy();
+  }
+
+  private List<FeedCommit> readFeed(long startTimestamp) {
+    long endTimestamp =
+        clients
+            .awaitResult(
+                ShardControl.of(primaryClient)
+                    .sendToAll(new ShardRequest.GetState(), Duration.ofSeconds(30)))
+            .stream()
+            .mapToLong(ShardResult::timestamp)
+            .max()
+            .orElseThrow();
+    FeedCursor cursor = new FeedCursor(primary.getMap().clusterId(), startTimestamp);
+    List<FeedCommit> commits = new ArrayList<>();
+    try (Subscription feed =
+        primaryClient.subscribeAsync(FeedOptions.DEFAULT.withCursor(cursor.toString())).join()) {
+      for (long timestamp = 0; timestamp < endTimestamp; ) {
+        FeedBatch batch = clients.awaitResult(feed.pollAsync(Duration.ofHours(1)));
+        commits.addAll(batch.listCommits());
+        timestamp = batch.getResolvedTimestamp();
+      }
+    }
+    return commits;
+  }
+
+  private void checkRoles() {
+    List<Write> writes = List.of(new Write.Delete(Key.of("probe")));
+    clients.awaitResult(standbyClient.writeAsync(writes));
+    assertThatThrownBy(() -> clients.awaitResult(primaryClient.writeAsync(writes)))
+        .hasMessageContaining("fenced");
+  }
+}
