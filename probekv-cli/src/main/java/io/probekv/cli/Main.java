@@ -1,6 +1,5 @@
 package io.probekv.cli;
 
-import io.probekv.cli.feed.StandbyCommand;
 import io.probekv.cli.admin.AcceptLossCommand;
 import io.probekv.cli.admin.DrainCommand;
 import io.probekv.cli.admin.InitCommand;
@@ -18,6 +17,7 @@ import io.probekv.cli.check.CheckCommand;
 import io.probekv.cli.cluster.ClusterCommand;
 import io.probekv.cli.feed.ChangesCommand;
 import io.probekv.cli.feed.FeedCommand;
+import io.probekv.cli.feed.StandbyCommand;
 import io.probekv.cli.locks.ContentionCommand;
 import io.probekv.cli.locks.DeadlocksCommand;
 import io.probekv.cli.locks.KillCommand;
@@ -70,7 +70,8 @@ public final class Main {
             FeedCommand.class,
             ChangesCommand.class,
             StandbyCommand.class,
- BackupCommand.class, VerifyBackupCommand.class,
+            BackupCommand.class,
+            VerifyBackupCommand.class,
             RestoreCommand.class,
             HelpCommand.class));
   }

@@ -1,45 +1,46 @@
 package io.probekv.process;
 
+import static io.probekv.process.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
 import io.probekv.bench.driver.Accounts;
-import java.util.ArrayList;
-import io.probekv.client.ClientOptions;
-import io.probekv.cli.cluster.ClusterSettings;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import io.probekv.server.security.CredentialDirectory;
-import java.time.Duration;
-import io.probekv.protocol.ErrorCode;
 import io.probekv.bench.history.FeedAudit;
+import io.probekv.cli.cluster.ClusterSettings;
+import io.probekv.cli.cluster.LocalCluster;
+import io.probekv.cli.common.Subcommands;
+import io.probekv.client.ClientOptions;
+import io.probekv.client.Operations;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ProbeKvException;
+import io.probekv.client.TransactionOptions;
 import io.probekv.client.feed.FeedBatch;
 import io.probekv.client.feed.FeedCommit;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.feed.FeedOptions;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import io.probekv.protocol.Key;
-import java.util.List;
-import io.probekv.cli.cluster.LocalCluster;
-import java.util.concurrent.locks.LockSupport;
-import java.util.Map;
-import java.util.regex.Matcher;
-import io.probekv.client.Operations;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import io.probekv.client.ProbeKvClient;
-import io.probekv.client.ProbeKvException;
-import io.probekv.core.auth.Role;
-import io.probekv.cli.common.Subcommands;
 import io.probekv.client.feed.Subscription;
-import org.junit.jupiter.api.io.TempDir;
+import io.probekv.core.auth.Role;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
+import io.probekv.server.security.CredentialDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import io.probekv.client.TransactionOptions;
-import io.probekv.protocol.Write;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static io.probekv.process.CommandResult.runCommand;
-import static org.awaitility.Awaitility.await;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A primary and a standby of three server processes each, with different authorities. */
 @Timeout(300)
@@ -57,7 +58,7 @@ final class StandbyProcessTest {
     Path primaryAdmin = createCredentials("primary");
     Path standbyAdmin = createCredentials("standby");
     Files.createSymbolicLink(directory.resolve("standby/server/source"), primaryAdmin);
-    
+
     try (LocalCluster primary = startCluster("primary", 3);
         LocalCluster standby = startCluster("standby", 4);
         ProbeKvClient primaryClient = connect(primary, primaryAdmin);
@@ -85,7 +86,7 @@ final class StandbyProcessTest {
         bench.destroyForcibly().waitFor();
       }
       String output = runStandby(standby, standbyAdmin, "promote");
- payments.join();
+      payments.join();
 
       Matcher printed = PRINTED_TIMESTAMP.matcher(output);
       assertThat(printed.find()).as(output).isTrue();
@@ -113,7 +114,8 @@ final class StandbyProcessTest {
     acknowledged.forEach(
         (key, committed) ->
             assertThat(values.containsKey(Key.of(key))).as(key).isEqualTo(committed <= timestamp));
-    long recordCount = values.keySet().stream().filter(key -> key.startsWith(Key.of("pay:"))).count();
+    long recordCount =
+        values.keySet().stream().filter(key -> key.startsWith(Key.of("pay:"))).count();
     assertThat(client.getLong("payee")).isPositive().isEqualTo(recordCount);
     long lostCount = acknowledged.values().stream().filter(time -> time > timestamp).count();
 
@@ -196,7 +198,7 @@ final class StandbyProcessTest {
         TransactionOptions.READ_ONLY,
         transaction -> {
           Map<Key, byte[]> values = new HashMap<>();
-          transaction.scan("").forEach(entry -> values.put(entry.key(), entry.value()));
+          transaction.scan("", entry -> values.put(entry.key(), entry.value()));
           return values;
         });
   }

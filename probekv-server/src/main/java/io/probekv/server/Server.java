@@ -1,6 +1,5 @@
 package io.probekv.server;
 
-import io.probekv.server.standby.StandbyAgent;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.probekv.core.node.Node;
@@ -35,6 +34,7 @@ import io.probekv.server.net.PeerTransport;
 import io.probekv.server.resp.RespPipeline;
 import io.probekv.server.security.AuditFile;
 import io.probekv.server.security.Authenticator;
+import io.probekv.server.standby.StandbyAgent;
 import io.probekv.server.storage.ClockFile;
 import io.probekv.server.storage.DataDirectory;
 import io.probekv.server.storage.ServerStorage;

@@ -1,26 +1,26 @@
 package io.probekv.cli.feed;
 
+import io.probekv.cli.common.ConnectOptions;
+import io.probekv.cli.common.JsonOutput;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.feed.FeedCursor;
+import io.probekv.client.internal.ShardControl;
+import io.probekv.client.internal.StandbyAdmin;
+import io.probekv.client.internal.StandbyStatus;
+import io.probekv.protocol.Printable;
+import io.probekv.transport.Addresses;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import io.probekv.transport.Addresses;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import io.probekv.cli.common.ConnectOptions;
-import io.probekv.client.feed.FeedCursor;
-import java.util.function.Function;
-import java.io.IOException;
-import io.probekv.cli.common.JsonOutput;
-import java.util.List;
-import io.probekv.protocol.Printable;
-import io.probekv.client.ProbeKvClient;
-import java.security.SecureRandom;
-import io.probekv.client.internal.ShardControl;
-import io.probekv.client.internal.StandbyAdmin;
-import io.probekv.client.internal.StandbyStatus;
-import java.util.concurrent.TimeUnit;
 
 /** {@code probekv standby}. */
 @Command(name = "standby", description = "Keep a copy of a cluster in another region.")
@@ -97,7 +97,9 @@ public final class StandbyCommand {
     try (ProbeKvClient client = options.connection.connectClient()) {
       StandbyAdmin admin = new StandbyAdmin(client, this::printProgress);
       StandbyStatus status =
-          ShardControl.of(client).getTransport().awaitResult(() -> operation.apply(admin), () -> {});
+          ShardControl.of(client)
+              .getTransport()
+              .awaitResult(() -> operation.apply(admin), () -> {});
       if (options.printsJson) {
         JsonOutput.printValue(status);
       } else {
@@ -137,7 +139,8 @@ public final class StandbyCommand {
       case PRIMARY -> "The cluster is not a standby.";
       case FENCED -> "The cluster refuses writes, because its standby was promoted.";
       case CONNECTING -> "The standby is connecting to its primary.";
-      case COPYING -> "The standby has copied " + status.copiedPercent() + "% of " + status.source() + ".";
+      case COPYING ->
+          "The standby has copied " + status.copiedPercent() + "% of " + status.source() + ".";
       case FOLLOWING -> "The standby follows " + status.source() + ".";
       case BROKEN -> "The standby can no longer follow " + status.source() + ".";
       case PROMOTING -> "The standby is taking over from " + status.source() + ".";

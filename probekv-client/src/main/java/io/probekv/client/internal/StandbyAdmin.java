@@ -1,22 +1,22 @@
 package io.probekv.client.internal;
 
 import io.probekv.client.AsyncTransaction;
-import io.probekv.transport.ClientThreads;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.probekv.protocol.Key;
-import java.util.List;
-import java.util.function.Predicate;
 import io.probekv.client.ProbeKvClient;
+import io.probekv.client.TransactionOptions;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.control.ShardRequest;
 import io.probekv.protocol.control.ShardResult;
 import io.probekv.protocol.control.StandbyControl;
 import io.probekv.protocol.control.StandbyRequest;
-import java.util.function.Supplier;
-import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.control.WriteMode;
+import io.probekv.transport.ClientThreads;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * The operations of {@code probekv standby}. The servers do the work, so each can be interrupted
@@ -166,7 +166,8 @@ public final class StandbyAdmin {
 
   private CompletableFuture<List<ShardResult>> releaseMode(long ownerId) {
     return shards.sendToAll(
-        new ShardRequest.SetWriteMode(WriteMode.of(WriteMode.Kind.READ_WRITE, ownerId), 0), TIMEOUT);
+        new ShardRequest.SetWriteMode(WriteMode.of(WriteMode.Kind.READ_WRITE, ownerId), 0),
+        TIMEOUT);
   }
 
   private CompletableFuture<Boolean> requireEmpty() {

@@ -1,13 +1,12 @@
 package io.probekv.client.internal;
 
 import io.probekv.client.feed.FeedCursor;
-import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 import io.probekv.protocol.control.ShardResult;
 import io.probekv.protocol.control.StandbyControl;
 import io.probekv.protocol.control.StandbyRequest;
 import io.probekv.protocol.control.WriteMode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster's role between regions. The components are the fields of {@code standby status --json}.
@@ -39,8 +38,6 @@ public record StandbyStatus(
     BROKEN,
     PROMOTING,
     PROMOTED
-
-    
   }
 
   /** {@code result} is that of the first shard. */
@@ -58,7 +55,9 @@ public record StandbyStatus(
         100 * control.progress().countCopiedRanges() / StandbyControl.RANGE_COUNT,
         hasData ? timestamp : null,
         hasData ? new FeedCursor(control.getPlan().sourceClusterId(), timestamp).toString() : null,
-        hasData && !control.isPromoted() ? control.computeLagMicros(result.timestamp()) / 1000 : null,
+        hasData && !control.isPromoted()
+            ? control.computeLagMicros(result.timestamp()) / 1000
+            : null,
         control.progress().fenceTimestamp() != 0,
         control.hasAllCommits(),
         result.reports().stream()

@@ -1,17 +1,17 @@
 package io.probekv.server.standby;
 
-import io.probekv.protocol.control.ChangeBatch;
-import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.client.internal.EntryBatch;
-import io.probekv.protocol.feed.FeedEntry;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Map;
-import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.WriteList;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.protocol.control.ChangeBatch;
+import io.probekv.protocol.feed.FeedEntry;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Divides one batch of the primary's feed among the standby's shards, a chunk at a time. */
 final class ChangeRouter {
@@ -27,7 +27,8 @@ final class ChangeRouter {
    *
    * @param completeTimestamp no later chunk has a commit up to it
    */
-  record Chunk(Map<ShardInfo, ChangeBatch> changesByShard, long sizeBytes, long completeTimestamp) {}
+  record Chunk(
+      Map<ShardInfo, ChangeBatch> changesByShard, long sizeBytes, long completeTimestamp) {}
 
   private static final class ShardChanges {
     final LongArrayList positions = new LongArrayList();

@@ -1,32 +1,32 @@
 package io.probekv.server.standby;
 
-import java.util.ArrayDeque;
-import io.probekv.transport.ClientThreads;
-import java.util.concurrent.CompletableFuture;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ProbeKvException;
 import io.probekv.client.feed.CursorExpiredException;
-import java.time.Duration;
-import io.probekv.client.internal.EntryBatch;
-import io.probekv.protocol.FailureReason;
 import io.probekv.client.feed.FeedBatch;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.feed.FeedOptions;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import io.probekv.client.feed.Subscription;
+import io.probekv.client.internal.EntryBatch;
 import io.probekv.client.internal.MergedSubscription;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.probekv.client.ProbeKvClient;
-import io.probekv.client.ProbeKvException;
 import io.probekv.client.internal.ShardControl;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.control.ShardRequest;
 import io.probekv.protocol.control.StandbyControl;
 import io.probekv.protocol.control.StandbyRequest;
-import io.probekv.client.feed.Subscription;
+import io.probekv.transport.ClientThreads;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Brings one partition of the primary to the standby's shards: first its ranges of the snapshot, and
- * then its share of the feed, which the shards stage until a round applies it.
+ * Brings one partition of the primary to the standby's shards: first its ranges of the snapshot,
+ * and then its share of the feed, which the shards stage until a round applies it.
  */
 final class Puller extends StandbyWorker {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);

@@ -1,15 +1,15 @@
 package io.probekv.server.standby;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.probekv.client.internal.ShardControl;
 import io.probekv.protocol.control.ShardResult;
 import io.probekv.protocol.control.StandbyControl;
 import io.probekv.protocol.control.StandbyRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Advances a standby's control, and brings each version to all shards.
@@ -84,7 +84,8 @@ final class RoundDriver extends StandbyWorker {
     }
     return broadcast.thenApply(
         results -> {
-          broadcastMicros = Math.min(MIN_VOTE_TIMEOUT_MICROS, transport.getNowMicros() - startMicros);
+          broadcastMicros =
+              Math.min(MIN_VOTE_TIMEOUT_MICROS, transport.getNowMicros() - startMicros);
           syncedVersion = control.version();
           return 0L;
         });
@@ -96,7 +97,8 @@ final class RoundDriver extends StandbyWorker {
     boolean hasAllVotes =
         !results.isEmpty()
             && results.stream()
-                .allMatch(result -> result.standby() != null && result.standby().rounds().equals(rounds));
+                .allMatch(
+                    result -> result.standby() != null && result.standby().rounds().equals(rounds));
     long commitTimestamp = results.stream().mapToLong(ShardResult::voteTimestamp).max().orElse(0);
     return sendToFirst(
         new StandbyRequest.Sync(
@@ -134,7 +136,8 @@ final class RoundDriver extends StandbyWorker {
     List<Integer> counts = new ArrayList<>();
     for (int index = 0; index < plan.pullerSlots().size(); index++) {
       int loggedCount = previous.copiedCounts().isEmpty() ? 0 : previous.copiedCounts().get(index);
-      counts.add((int) Math.max(loggedCount, getReported(index, StandbyRequest.Report::copiedCount)));
+      counts.add(
+          (int) Math.max(loggedCount, getReported(index, StandbyRequest.Report::copiedCount)));
     }
     return counts;
   }
@@ -148,7 +151,9 @@ final class RoundDriver extends StandbyWorker {
   }
 
   private StandbyControl.Phase computeNextPhase(
-      StandbyControl control, StandbyControl.@Nullable Plan plan, StandbyControl.Progress progress) {
+      StandbyControl control,
+      StandbyControl.@Nullable Plan plan,
+      StandbyControl.Progress progress) {
     StandbyControl.Phase phase = control.getPhase();
     if (control.isPromoted()) {
       return sourceTasks.hasReleasedSource() ? StandbyControl.Phase.DETACHED : phase;

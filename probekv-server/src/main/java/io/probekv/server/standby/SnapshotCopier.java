@@ -1,19 +1,19 @@
 package io.probekv.server.standby;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
+import io.probekv.client.ScanPage;
+import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.probekv.protocol.ScanEntry;
-import io.probekv.client.ScanPage;
-import io.probekv.protocol.control.ShardResult;
 import io.probekv.protocol.SlotCursor;
-import io.probekv.protocol.control.StandbyControl;
-import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteList;
+import io.probekv.protocol.control.ShardResult;
+import io.probekv.protocol.control.StandbyControl;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Copies one partition's ranges of slots from the primary's snapshot into the standby. */
 final class SnapshotCopier {
@@ -63,7 +63,8 @@ final class SnapshotCopier {
     int endCount = Math.min(copiedCount + CONCURRENT_RANGE_COUNT, rangeCount);
     for (int i = copiedCount; i < endCount; i++) {
       // With its bits reversed, consecutive ranges are far apart, and so on different shards.
-      int index = Integer.reverse(i * partitionCount + partitionIndex) >>> (Integer.SIZE - RANGE_BITS);
+      int index =
+          Integer.reverse(i * partitionCount + partitionIndex) >>> (Integer.SIZE - RANGE_BITS);
       Range range = new Range();
       range.cursor = SlotCursor.ofRange(index * SLOTS_PER_RANGE, (index + 1) * SLOTS_PER_RANGE);
       ranges.add(range);

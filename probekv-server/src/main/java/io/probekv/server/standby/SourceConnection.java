@@ -1,10 +1,10 @@
 package io.probekv.server.standby;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.HexFormat;
-import org.jspecify.annotations.Nullable;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.protocol.control.StandbyControl;
+import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One server's client of the primary, which its workers share. */
 final class SourceConnection {

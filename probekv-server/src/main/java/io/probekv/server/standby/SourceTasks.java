@@ -1,25 +1,25 @@
 package io.probekv.server.standby;
 
+import io.probekv.client.ProbeKvClient;
 import io.probekv.client.SnapshotAdmin;
+import io.probekv.client.feed.FeedSummary;
+import io.probekv.client.internal.ShardControl;
 import io.probekv.protocol.SnapshotInfo;
 import io.probekv.protocol.cluster.ClusterMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.probekv.client.feed.FeedSummary;
-import java.util.function.Function;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
-import io.probekv.client.ProbeKvClient;
-import io.probekv.client.internal.ShardControl;
 import io.probekv.protocol.control.ShardRequest;
 import io.probekv.protocol.control.ShardResult;
 import io.probekv.protocol.control.StandbyControl;
 import io.probekv.protocol.control.StandbyRequest;
 import io.probekv.protocol.control.WriteMode;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What the {@link RoundDriver} asks of the primary. No round waits for it. */
 final class SourceTasks {
@@ -47,7 +47,9 @@ final class SourceTasks {
 
     /** Starts {@code call}, unless the last one ended less than {@code intervalMicros} ago. */
     <T> void startIfDue(
-        long intervalMicros, Function<ProbeKvClient, CompletableFuture<T>> call, Consumer<T> onResult) {
+        long intervalMicros,
+        Function<ProbeKvClient, CompletableFuture<T>> call,
+        Consumer<T> onResult) {
       if (getNowMicros() < nextStartMicros) {
         return;
       }
@@ -67,7 +69,8 @@ final class SourceTasks {
     }
 
     /** Repeats {@code call} until it succeeds. */
-    <T> void startUnlessDone(Function<ProbeKvClient, CompletableFuture<T>> call, Consumer<T> onResult) {
+    <T> void startUnlessDone(
+        Function<ProbeKvClient, CompletableFuture<T>> call, Consumer<T> onResult) {
       if (!hasSucceeded) {
         startIfDue(RETRY_INTERVAL_MICROS, call, onResult);
       }
@@ -136,7 +139,8 @@ final class SourceTasks {
       clockReading.startIfDue(
           CLOCK_INTERVAL_MICROS, SourceTasks::readState, state -> recordClock(state, startMicros));
       if (control.getPhase() == StandbyControl.Phase.COPYING) {
-        leaseRenewal.startIfDue(LEASE_INTERVAL_MICROS, client -> setLease(client, true), summary -> {});
+        leaseRenewal.startIfDue(
+            LEASE_INTERVAL_MICROS, client -> setLease(client, true), summary -> {});
       } else {
         snapshotDeletion.startUnlessDone(this::deleteSnapshot, isDeleted -> {});
       }
@@ -219,7 +223,9 @@ final class SourceTasks {
   }
 
   private CompletableFuture<Boolean> deleteSnapshot(ProbeKvClient client) {
-    return client.getSnapshotAdmin().deleteAsync(SourceConnection.getSnapshotName(worker.standbyId));
+    return client
+        .getSnapshotAdmin()
+        .deleteAsync(SourceConnection.getSnapshotName(worker.standbyId));
   }
 
   /** After the fence, it only checks that the primary can still deliver its last commits. */

@@ -1,26 +1,26 @@
 package io.probekv.server.standby;
 
-import java.nio.file.Files;
-import io.probekv.server.client.LocalClient;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
 import io.micrometer.core.instrument.Gauge;
-import java.util.LinkedHashMap;
-import java.util.List;
-import io.probekv.core.runtime.Loop;
-import java.util.Map;
 import io.micrometer.core.instrument.MeterRegistry;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.probekv.client.ProbeKvClient;
-import io.probekv.core.shard.Shard;
 import io.probekv.client.internal.ShardControl;
+import io.probekv.core.runtime.Loop;
+import io.probekv.core.shard.Shard;
 import io.probekv.core.shard.ShardHost;
 import io.probekv.protocol.control.StandbyControl;
 import io.probekv.protocol.control.StandbyRequest;
+import io.probekv.server.client.LocalClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the workers of one server. The leader of the first shard runs the {@link RoundDriver}, and

@@ -1,26 +1,26 @@
 package io.probekv.server.standby;
 
-import java.util.concurrent.CancellationException;
-import io.probekv.transport.ClientThreads;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.probekv.client.internal.FeedTransport;
-import java.util.function.Function;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.probekv.protocol.Printable;
 import io.probekv.client.ProbeKvClient;
+import io.probekv.client.internal.FeedTransport;
 import io.probekv.client.internal.ShardControl;
+import io.probekv.protocol.Printable;
 import io.probekv.protocol.control.ShardResult;
 import io.probekv.protocol.control.StandbyControl;
 import io.probekv.protocol.control.StandbyRequest;
+import io.probekv.transport.ClientThreads;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Repeats a step on the loop of the local client, and reports to the first shard, which answers with
- * the standby's control.
+ * Repeats a step on the loop of the local client, and reports to the first shard, which answers
+ * with the standby's control.
  */
 abstract class StandbyWorker {
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);

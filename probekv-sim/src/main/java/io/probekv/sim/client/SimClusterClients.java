@@ -1,17 +1,17 @@
 package io.probekv.sim.client;
 
-import java.util.function.Consumer;
-import java.util.function.LongSupplier;
-import io.probekv.protocol.client.Reply;
 import io.probekv.client.ClientInternals;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.core.txn.lifecycle.ReplySink;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.cluster.SimConnection;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Creates production clients of a {@link SimCluster}. Partitions do not affect their links. */
 public final class SimClusterClients {

@@ -1,16 +1,16 @@
 package io.probekv.sim.client;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.IdentityHashMap;
-import java.util.Map;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.core.shard.ShardHost;
-import io.probekv.sim.cluster.SimCluster;
+import io.probekv.server.standby.StandbyAgent;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.SimProcess;
-import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.Simulator;
-import io.probekv.server.standby.StandbyAgent;
+import io.probekv.sim.cluster.SimCluster;
+import io.probekv.sim.cluster.SimServer;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs the production workers of a standby in each process of one cluster. */
 public final class SimStandby {

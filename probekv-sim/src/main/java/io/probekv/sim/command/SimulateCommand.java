@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
     subcommands = {
       RaftCommand.class,
       RestartsCommand.class,
- StandbyCommand.class,
+      StandbyCommand.class,
       FleetCommand.class,
       ScaleCommand.class,
       TimelineCommand.class,

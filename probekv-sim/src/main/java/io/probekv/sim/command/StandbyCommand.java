@@ -1,10 +1,10 @@
 package io.probekv.sim.command;
 
-import picocli.CommandLine.Command;
-import io.probekv.sim.batch.Coverage;
 import io.probekv.sim.Simulator;
-import io.probekv.sim.fault.StandbySimulation;
+import io.probekv.sim.batch.Coverage;
 import io.probekv.sim.batch.TraceableSeedBatch;
+import io.probekv.sim.fault.StandbySimulation;
+import picocli.CommandLine.Command;
 
 /** The command {@code bin/simulate standby}. */
 @Command(

@@ -136,8 +136,7 @@ public final class FaultSimulation {
     coverage.addCount("virtual seconds", simulator.getNowMs() / 1000);
   }
 
-  static SimCluster.Settings drawSettings(
-      Simulator simulator, @Nullable OverloadProfile overload) {
+  static SimCluster.Settings drawSettings(Simulator simulator, @Nullable OverloadProfile overload) {
     RandomGenerator random = simulator.getRandom();
     PlacementSettings placement =
         random.nextBoolean()

@@ -1,41 +1,42 @@
 package io.probekv.sim.fault;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import io.probekv.sim.batch.Coverage;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.probekv.bench.history.FeedAudit;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.TransactionOptions;
 import io.probekv.client.feed.FeedBatch;
 import io.probekv.client.feed.FeedCommit;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.feed.FeedOptions;
-import java.util.function.Function;
-import io.probekv.protocol.Key;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.function.Predicate;
-import io.probekv.client.ProbeKvClient;
-import io.probekv.sim.SeedRange;
+import io.probekv.client.feed.Subscription;
 import io.probekv.client.internal.ShardControl;
+import io.probekv.client.internal.StandbyAdmin;
+import io.probekv.client.internal.StandbyStatus;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
 import io.probekv.protocol.control.ShardRequest;
 import io.probekv.protocol.control.ShardResult;
-import io.probekv.sim.cluster.SimCluster;
-import io.probekv.sim.client.SimClusterClients;
-import io.probekv.sim.load.SimLoad;
-import io.probekv.sim.cluster.SimServer;
-import io.probekv.sim.client.SimStandby;
+import io.probekv.sim.SeedRange;
 import io.probekv.sim.Simulator;
-import io.probekv.client.internal.StandbyAdmin;
+import io.probekv.sim.batch.Coverage;
+import io.probekv.sim.client.SimClusterClients;
+import io.probekv.sim.client.SimStandby;
+import io.probekv.sim.cluster.SimCluster;
+import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.load.SimLoad;
 import io.probekv.sim.load.StandbyReads;
-import io.probekv.client.internal.StandbyStatus;
 import io.probekv.sim.load.StripeChurn;
-import io.probekv.client.feed.Subscription;
-import io.probekv.client.TransactionOptions;
-import io.probekv.protocol.Write;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seed of a primary under load and its standby, with faults on both and on their link, and then
@@ -122,7 +123,8 @@ public final class StandbySimulation {
     List<FeedCommit> commits = readFeed(startTimestamp);
 
     long timestamp = Objects.requireNonNull(status.timestamp());
-    assertThat(FeedAudit.findDifference(FeedAudit.replayCommits(commits, prefix, timestamp), values))
+    assertThat(
+            FeedAudit.findDifference(FeedAudit.replayCommits(commits, prefix, timestamp), values))
         .as("a differing key after the promotion at %d", timestamp)
         .isNull();
     long lostCount = commits.stream().filter(commit -> commit.timestamp() > timestamp).count();
@@ -130,7 +132,8 @@ public final class StandbySimulation {
     assertThat(status.lossless() || ending != Ending.HEALTHY).as("nothing is lost").isTrue();
     reads.checkReads(commits, coverage);
     EndChecks checks = new EndChecks(standby);
-    standby.waitUntilResolved("replicas differ", 30_000, () -> checks.findDivergence(values.keySet()));
+    standby.waitUntilResolved(
+        "replicas differ", 30_000, () -> checks.findDivergence(values.keySet()));
     checkRoles();
     coverage.addCount("promotions " + ending + (status.lossless() ? ", lossless" : ""), 1);
     coverage.addCount("commits on the primary", commits.size());
@@ -141,7 +144,8 @@ public final class StandbySimulation {
     long maxGapMs = 500L << simulator.getRandom().nextInt(4);
     for (int i = 0; i < count; i++) {
       if (simulator.drawBoolean(0.1)) {
-        link.interruptLink(simulator.getRandom().nextLong(250L << simulator.getRandom().nextInt(7)));
+        link.interruptLink(
+            simulator.getRandom().nextLong(250L << simulator.getRandom().nextInt(7)));
       }
       simulator.drawElement(schedules).runRandomFault(maxGapMs);
     }
@@ -185,7 +189,8 @@ public final class StandbySimulation {
   }
 
   private <T> @Nullable T fetchStatusOrNull(Function<StandbyStatus, @Nullable T> getField) {
-    return clients.awaitResult(admin.fetchStatus().thenApply(getField).exceptionally(error -> null));
+    return clients.awaitResult(
+        admin.fetchStatus().thenApply(getField).exceptionally(error -> null));
   }
 
   private void awaitStatus(String category, Predicate<StandbyStatus> isReached) {

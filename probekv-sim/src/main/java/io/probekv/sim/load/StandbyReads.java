@@ -1,25 +1,25 @@
 package io.probekv.sim.load;
 
-import java.util.ArrayList;
-import io.probekv.client.AsyncTransaction;
-import java.util.concurrent.CompletableFuture;
-import io.probekv.sim.batch.Coverage;
-import java.time.Duration;
 import io.probekv.bench.history.FeedAudit;
+import io.probekv.client.AsyncTransaction;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.TransactionOptions;
 import io.probekv.client.feed.FeedCommit;
+import io.probekv.client.internal.StandbyAdmin;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.probekv.client.ProbeKvClient;
 import io.probekv.sim.Simulator;
-import io.probekv.client.internal.StandbyAdmin;
-import java.util.stream.Stream;
-import io.probekv.client.TransactionOptions;
+import io.probekv.sim.batch.Coverage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a standby throughout its faults, with scans, gets and named snapshots. Each result must be
@@ -115,7 +115,9 @@ public final class StandbyReads {
   }
 
   private CompletableFuture<Long> fetchTimestamp() {
-    return admin.fetchStatus().thenApply(status -> Objects.requireNonNullElse(status.timestamp(), 0L));
+    return admin
+        .fetchStatus()
+        .thenApply(status -> Objects.requireNonNullElse(status.timestamp(), 0L));
   }
 
   private CompletableFuture<Observation> observeState() {
@@ -123,7 +125,9 @@ public final class StandbyReads {
       return getKeys(
           Stream.generate(() -> simulator.drawElement(knownKeys)).limit(MAX_GET_KEYS).toList());
     }
-    return (simulator.drawBoolean(0.2) ? scanNamedSnapshot() : scanKeys(TransactionOptions.READ_ONLY))
+    return (simulator.drawBoolean(0.2)
+            ? scanNamedSnapshot()
+            : scanKeys(TransactionOptions.READ_ONLY))
         .thenApply(
             values -> {
               knownKeys = List.copyOf(values.keySet());
@@ -135,7 +139,8 @@ public final class StandbyReads {
     return client
         .getSnapshotAdmin()
         .createAsync("read-" + snapshotCount++, null, Duration.ofSeconds(10))
-        .thenCompose(snapshot -> scanKeys(TransactionOptions.READ_ONLY.withSnapshot(snapshot.name())));
+        .thenCompose(
+            snapshot -> scanKeys(TransactionOptions.READ_ONLY.withSnapshot(snapshot.name())));
   }
 
   private CompletableFuture<Observation> getKeys(List<Key> keys) {

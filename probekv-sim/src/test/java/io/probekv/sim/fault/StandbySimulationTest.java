@@ -1,11 +1,12 @@
 package io.probekv.sim.fault;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.probekv.sim.Simulator;
 import io.probekv.sim.batch.Coverage;
 import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.probekv.sim.Simulator;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import org.junit.jupiter.params.provider.MethodSource;
 
 final class StandbySimulationTest {
   static LongStream listSeeds() {

@@ -1,33 +1,34 @@
 package io.probekv.sim.feed;
 
-import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.BeforeEach;
-import java.time.Duration;
-import io.probekv.client.feed.FeedOptions;
-import io.probekv.protocol.Key;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.probekv.client.Operations;
-import io.probekv.client.ProbeKvClient;
-import io.probekv.protocol.client.Reply;
-import io.probekv.client.internal.ShardControl;
-import io.probekv.protocol.control.ShardRequest;
-import io.probekv.sim.cluster.SimCluster;
-import io.probekv.sim.client.SimClusterClients;
-import io.probekv.sim.cluster.SimServer;
-import io.probekv.sim.client.SimStandby;
-import io.probekv.sim.Simulator;
-import java.nio.charset.StandardCharsets;
-import io.probekv.client.internal.StandbyAdmin;
-import io.probekv.client.internal.StandbyStatus;
-import io.probekv.client.feed.Subscription;
-import org.junit.jupiter.api.Test;
-import io.probekv.client.TransactionOptions;
-import io.probekv.protocol.client.TxnRequest;
-import io.probekv.protocol.Write;
-import io.probekv.protocol.control.WriteMode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.probekv.client.Operations;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.TransactionOptions;
+import io.probekv.client.feed.FeedOptions;
+import io.probekv.client.feed.Subscription;
+import io.probekv.client.internal.ShardControl;
+import io.probekv.client.internal.StandbyAdmin;
+import io.probekv.client.internal.StandbyStatus;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.control.ShardRequest;
+import io.probekv.protocol.control.WriteMode;
+import io.probekv.sim.Simulator;
+import io.probekv.sim.client.SimClusterClients;
+import io.probekv.sim.client.SimStandby;
+import io.probekv.sim.cluster.SimCluster;
+import io.probekv.sim.cluster.SimServer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** A standby of six servers and two shards, 50 ms from a primary of three and five. */
 final class StandbyTest {
@@ -62,7 +63,8 @@ final class StandbyTest {
     }
     assertThatThrownBy(() -> commitWrite(standbyClient, new Write.Delete(COUNTER)))
         .hasMessageContaining("the cluster is a standby");
-    assertThatThrownBy(() -> clients.awaitResult(standbyClient.getFeedAdmin().setLeaseAsync(7, true)))
+    assertThatThrownBy(
+            () -> clients.awaitResult(standbyClient.getFeedAdmin().setLeaseAsync(7, true)))
         .hasMessageContaining("no change feed until it is promoted");
   }
 
@@ -100,7 +102,8 @@ final class StandbyTest {
     simulator.runForMs(500);
 
     Reply reply =
-        standby.awaitReply(standby.openConnection(1).sendRequest(new TxnRequest.Get(List.of(COUNTER))));
+        standby.awaitReply(
+            standby.openConnection(1).sendRequest(new TxnRequest.Get(List.of(COUNTER))));
 
     assertThat(reply.toString()).contains("has not copied its primary yet");
     assertThatThrownBy(() -> clients.awaitResult(admin.promote(false)))
@@ -190,7 +193,9 @@ final class StandbyTest {
     commitWrite(primaryClient, new Write.Add(key, 1, Write.NO_FLOOR));
     startStandby();
     simulator.runUntil(
-        "an open round", 5000, () -> standby.getLeader(1).getShard(1).findStandby().rounds().isOpen());
+        "an open round",
+        5000,
+        () -> standby.getLeader(1).getShard(1).findStandby().rounds().isOpen());
     standby.getServers().stream()
         .filter(server -> server.findStatus(2) != null)
         .forEach(SimServer::cutPower);
@@ -229,7 +234,8 @@ final class StandbyTest {
     assertThat(clients.awaitResult(primaryClient.getFeedAdmin().fetchSummaryAsync()).leaseCount())
         .isZero();
     assertThat(clients.awaitResult(primaryClient.getSnapshotAdmin().listAsync())).isEmpty();
-    assertThat(clients.awaitResult(new StandbyAdmin(primaryClient, status -> {}).unfence())).isTrue();
+    assertThat(clients.awaitResult(new StandbyAdmin(primaryClient, status -> {}).unfence()))
+        .isTrue();
     simulator.runForMs(3000);
     commitWrite(primaryClient, new Write.Delete(COUNTER));
   }
