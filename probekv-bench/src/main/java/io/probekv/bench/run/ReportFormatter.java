@@ -6,7 +6,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.probekv.bench.measure.LatencySummary;
 import io.probekv.bench.measure.Metrics;
 import io.probekv.bench.measure.StepResult;
+import io.probekv.bench.measure.TimelineEntry;
 import io.probekv.protocol.Printable;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.Formatter;
 import java.util.Locale;
 import java.util.Map;
@@ -54,6 +57,15 @@ public final class ReportFormatter {
     text.format(
         "Per payment: %.1f us server CPU, %.1f us client CPU, %.1f messages%n",
         total.serverCpuUsPerTxn(), total.clientCpuUsPerTxn(), total.messagesPerTxn());
+    report.timeline().stream()
+        .max(Comparator.comparingDouble(TimelineEntry::p99Ms))
+        .ifPresent(
+            worst ->
+                text.format(
+                    "Worst second: p99 %.1f ms in second %d, which began at %s%n",
+                    worst.p99Ms(),
+                    worst.second() + 1,
+                    Instant.ofEpochMilli(report.startEpochMs()).plusSeconds(worst.second())));
     text.format(
         "SLO (p99 50 ms, p99.9 250 ms, 0.01%% failed): %s%n", total.sloMet() ? "met" : "missed");
     if (total.generatorLimited()) {

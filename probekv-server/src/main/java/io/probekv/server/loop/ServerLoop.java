@@ -99,6 +99,7 @@ public final class ServerLoop implements Loop, Executor {
   private final ArrayDeque<Runnable> turnEndTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> flushTasks = new ArrayDeque<>();
   private final Counter droppedMessages;
+  private final StallReporter stalls;
   private MessageHandler receiver = (senderId, message) -> {};
   private MessageHandler network = (targetId, message) -> {};
   private Consumer<List<?>> prefetcher = items -> {};
@@ -137,6 +138,7 @@ public final class ServerLoop implements Loop, Executor {
         new FastThreadLocalThread(() -> FatalErrors.runOrHalt(this::runTurns), "loop-" + loopIndex);
     thread.setDaemon(true);
     eventLoop = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
+    stalls = new StallReporter(meters, "turn", "A turn of event loop " + loopIndex);
     droppedMessages = meters.counter("probekv.messages.dropped");
     Tags tags = Tags.of("loop", Integer.toString(loopIndex));
     FunctionCounter.builder("probekv.loop.turns", this, loop -> (double) loop.turnCount)
@@ -578,6 +580,7 @@ public final class ServerLoop implements Loop, Executor {
     inputBudget.endTurn();
     turnCount++;
     busyNanos += endNanos - turnStartNanos;
+    stalls.recordOperation(turnStartNanos, endNanos);
     recentTurns.recordTurn((endNanos - turnStartNanos) / 1000);
   }
 

@@ -55,6 +55,10 @@ final class BlobFiles {
     } catch (NoSuchFileException e) {
       return 0;
     } catch (EOFException e) {
+      // RocksDB renames an obsolete file, and then truncates it in steps.
+      if (Files.notExists(file)) {
+        return 0;
+      }
       throw new DamagedStorageException("the blob file " + file + " is damaged", e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -36,6 +36,12 @@ final class BufferDrainer {
   private static final Duration MAX_SLOW_AGE = Duration.ofMillis(500);
   private static final Duration MAX_PACED_DURATION = Duration.ofSeconds(2);
 
+  // A run pauses below this share of the disk, until the buffer or its age reaches these limits.
+  private static final double MIN_ALLOWED_SHARE = 0.05;
+  private static final double MAX_DEFERRED_SHARE = 0.7;
+  private static final Duration MAX_DEFERRED_AGE = Duration.ofSeconds(15);
+  private static final Duration PAUSE_STEP = Duration.ofMillis(10);
+
   private final WriteBuffer buffer;
   private final RocksDatabase database;
   private final WriteBatchEncoder encoder;
@@ -93,7 +99,7 @@ final class BufferDrainer {
         || computeShare(batches) >= runShare
         || ageNanos > MAX_AGE.toNanos()
         || (ageNanos > MAX_SLOW_AGE.toNanos()
-            && sumBytes(batches) < MIN_BYTES_PER_SECOND * ageNanos / 1e9);
+            && BufferedBatch.sumBytes(batches) < MIN_BYTES_PER_SECOND * ageNanos / 1e9);
   }
 
   private Result writeToMemtable(List<BufferedBatch> group) {
@@ -110,7 +116,7 @@ final class BufferDrainer {
 
   private Result continueRun() {
     List<BufferedBatch> group = installer.getBatches();
-    if (!installer.runStep(this::paceRun)) {
+    if (!installer.runStep(buffer.isDrainRequested(), this::paceRun)) {
       return Result.DISK_FULL;
     }
     if (installer.getBatches().isEmpty()) {
@@ -119,12 +125,28 @@ final class BufferDrainer {
     return Result.PROGRESS;
   }
 
-  /** Spreads a run that nobody waits for over half the time that it took to fill. */
+  /**
+   * Spreads a run that nobody waits for over half the time that it took to fill. During a
+   * congestion it also pauses, for as long as the buffer has room.
+   */
   private void paceRun(double writtenFraction) {
+    while (isRunDeferrable()) {
+      long pauseStartNanos = System.nanoTime();
+      LockSupport.parkNanos(PAUSE_STEP.toNanos());
+      runStartNanos += System.nanoTime() - pauseStartNanos;
+    }
     if (!buffer.isDrainRequested()) {
       LockSupport.parkNanos(
           runStartNanos + (long) (writtenFraction * pacedDurationNanos) - System.nanoTime());
     }
+  }
+
+  private boolean isRunDeferrable() {
+    long nowNanos = System.nanoTime();
+    return database.getLimiter().getCongestion().computeAllowedShare(nowNanos) < MIN_ALLOWED_SHARE
+        && !buffer.isDrainRequested()
+        && nowNanos - installer.getBatches().get(0).createdAtNanos() < MAX_DEFERRED_AGE.toNanos()
+        && computeShare(buffer.listBatches()) < MAX_DEFERRED_SHARE;
   }
 
   private void removeBatches(List<BufferedBatch> batches) {
@@ -136,11 +158,7 @@ final class BufferDrainer {
   }
 
   private static double computeShare(List<BufferedBatch> batches) {
-    return (double) sumBytes(batches) / batches.get(0).ring().getCapacityBytes();
-  }
-
-  private static long sumBytes(List<BufferedBatch> batches) {
-    return batches.get(batches.size() - 1).endPosition() - batches.get(0).startPosition();
+    return (double) BufferedBatch.sumBytes(batches) / batches.get(0).ring().getCapacityBytes();
   }
 
   private static double drawRunShare() {

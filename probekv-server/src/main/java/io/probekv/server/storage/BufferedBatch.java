@@ -38,6 +38,11 @@ record BufferedBatch(
     return low;
   }
 
+  /** Returns how much of the ring the consecutive {@code batches} take. */
+  static long sumBytes(List<BufferedBatch> batches) {
+    return batches.get(batches.size() - 1).endPosition - batches.get(0).startPosition;
+  }
+
   void writeTo(StoreWriter writer) {
     deletedRanges.forEach(writer::deleteRange);
     for (long reference : references) {

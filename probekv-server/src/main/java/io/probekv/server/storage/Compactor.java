@@ -35,6 +35,9 @@ final class Compactor implements AutoCloseable {
   /** Beyond this many runs, merges become more eager and get a higher rate. */
   private static final int EXPECTED_RUN_COUNT = 24;
 
+  /** A store that skips tiers is merged whole at a random number of runs, from this one on. */
+  private static final int MIN_UNTIERED_RUN_LIMIT = 18;
+
   /** From this many runs on, merges no longer yield their CPU. */
   private static final int URGENT_RUN_COUNT = 40;
 
@@ -71,6 +74,7 @@ final class Compactor implements AutoCloseable {
   private volatile boolean isOverloaded;
   private long removedGarbageBytes;
   private double growthFactor = drawGrowthFactor();
+  private int untieredRunLimit = drawUntieredRunLimit();
   private Duration retryDelay = MIN_RETRY_DELAY;
   private long nextMergeNanos = System.nanoTime();
   private long nextFullMergeNanos = System.nanoTime();
@@ -86,6 +90,7 @@ final class Compactor implements AutoCloseable {
   /** Lets merges use levels that release 1.1.0 cannot open. */
   void enableAllLevels() {
     maxLevel = RocksOptions.LEVEL_COUNT - 1;
+    database.getLimiter().enableYielding();
   }
 
   /** Reports that about {@code byteCount} in the table files are no longer needed. */
@@ -129,12 +134,20 @@ final class Compactor implements AutoCloseable {
     double urgency =
         Math.max(
             0, (runCount - EXPECTED_RUN_COUNT) / (double) (URGENT_RUN_COUNT - EXPECTED_RUN_COUNT));
-    database.getLimiter().updateLimit(urgency);
+    database
+        .getLimiter()
+        .updateLimit(
+            urgency, diskSpace.isLow() || diskSpace.getFreeBytes() < SortedRun.sumSizes(runs) / 2);
     if (System.nanoTime() - nextMergeNanos >= 0) {
+      long oldestSequence = database.readOldestSnapshotSequence();
+      long garbageBytes = estimateGarbageBytes(runs, oldestSequence);
+      boolean skipsTiers =
+          planner.shouldSkipTiers(garbageBytes) && !database.getLimiter().isQuiet();
       if (jobs.isEmpty()) {
-        startFullMergeIfDue(planner);
+        startFullMergeIfDue(
+            planner, oldestSequence, garbageBytes, skipsTiers && runCount >= untieredRunLimit);
       }
-      if (jobs.size() < MAX_ACTIVE_MERGES) {
+      if (jobs.size() < MAX_ACTIVE_MERGES && (!skipsTiers || runCount >= EXPECTED_RUN_COUNT)) {
         startTierMergeIfDue(planner, Math.min(1, urgency));
       }
     }
@@ -161,8 +174,8 @@ final class Compactor implements AutoCloseable {
     }
   }
 
-  private void startFullMergeIfDue(MergePlanner planner) {
-    long oldestSequence = database.readOldestSnapshotSequence();
+  private void startFullMergeIfDue(
+      MergePlanner planner, long oldestSequence, long garbageBytes, boolean hasTooManyRuns) {
     Reclaim reclaim = reclaims.peek();
     if (reclaim != null && reclaim.sequence() <= oldestSequence) {
       Runnable onComplete = () -> reclaims.remove().onReclaimed().run();
@@ -174,27 +187,32 @@ final class Compactor implements AutoCloseable {
       return;
     }
     long totalBytes = SortedRun.sumSizes(planner.runs());
-    long estimatedBytes =
-        Math.min(
-            totalBytes,
-            reportedGarbageBytes.get()
-                - removedGarbageBytes
-                + estimateDeletedBytes(planner.runs(), oldestSequence));
     // Garbage may take as much space as the live data, but only if the disk has it to spare.
     long thresholdBytes =
         Math.min(
             totalBytes / (database.getLimiter().isQuiet() ? 5 : 2), planner.freeDiskBytes() / 2);
-    if (estimatedBytes >= Math.max(MIN_GARBAGE_BYTES, Math.max(totalBytes / 10, thresholdBytes))
+    if ((hasTooManyRuns
+            || garbageBytes
+                >= Math.max(MIN_GARBAGE_BYTES, Math.max(totalBytes / 10, thresholdBytes)))
         && System.nanoTime() - nextFullMergeNanos >= 0) {
       nextFullMergeNanos = System.nanoTime() + MIN_FULL_MERGE_INTERVAL.toNanos();
+      untieredRunLimit = drawUntieredRunLimit();
       long reportedBytes = reportedGarbageBytes.get();
       startFullMerge(
           planner,
           RunMerge.ALL_KEYS,
-          1 - (double) estimatedBytes / totalBytes,
+          1 - (double) garbageBytes / totalBytes,
           // This also discards the errors of all earlier estimates.
           () -> removedGarbageBytes = reportedBytes);
     }
+  }
+
+  private long estimateGarbageBytes(List<SortedRun> runs, long oldestSequence) {
+    return Math.min(
+        SortedRun.sumSizes(runs),
+        reportedGarbageBytes.get()
+            - removedGarbageBytes
+            + estimateDeletedBytes(runs, oldestSequence));
   }
 
   /** Assumes that a tombstone which no view needs cancels one entry of the average size. */
@@ -212,7 +230,10 @@ final class Compactor implements AutoCloseable {
 
   private void startFullMerge(
       MergePlanner planner, KeyRange range, double liveFraction, Runnable onComplete) {
-    RunMerge division = planner.planDividingMerge(range);
+    RunMerge division =
+        range.equals(RunMerge.ALL_KEYS) && planner.fitsOneStep(liveFraction)
+            ? null
+            : planner.planDividingMerge(range);
     if (division == null) {
       startMergeFromLevel(0, range, liveFraction, onComplete);
     } else {
@@ -276,6 +297,10 @@ final class Compactor implements AutoCloseable {
     removedGarbageBytes = Math.min(reportedGarbageBytes.get(), removedGarbageBytes + droppedBytes);
     job.merge().completeStep(step);
     startNextStep(job);
+  }
+
+  private static int drawUntieredRunLimit() {
+    return ThreadLocalRandom.current().nextInt(MIN_UNTIERED_RUN_LIMIT, EXPECTED_RUN_COUNT);
   }
 
   private static double drawGrowthFactor() {

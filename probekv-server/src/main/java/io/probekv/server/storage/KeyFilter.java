@@ -9,7 +9,9 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Bloom filter of the users' keys that grows with them, outside the heap. RocksDB's own filters
@@ -46,14 +48,18 @@ final class KeyFilter {
     /** The pages of each filter. Keys are added to the last one. */
     volatile ByteBuffer[][] filters = {};
 
-    volatile boolean isComplete;
     long expectedKeyCount;
     long keyCount;
     long freeCapacity;
     boolean isOverfilled;
   }
 
+  /** The newest version of each section, which lacks keys until its rebuild is complete. */
   private final AtomicReferenceArray<Section> sections = new AtomicReferenceArray<>(SECTION_COUNT);
+
+  /** The version of each section that has all of its keys. Without one, every key passes. */
+  private final AtomicReferenceArray<@Nullable Section> completeSections =
+      new AtomicReferenceArray<>(SECTION_COUNT);
 
   /** Pages are never freed, so that a reader of a replaced section cannot crash. */
   private final ArrayDeque<ByteBuffer> freePages = new ArrayDeque<>();
@@ -62,6 +68,10 @@ final class KeyFilter {
   private final int blockIndexMask;
   private final long maxPageCount;
   private long usedPageCount;
+
+  /** Keeps the compiler from dropping the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private long touchedWordSum;
 
   /** Every section starts empty and incomplete. At {@code maxBytes}, false positives increase. */
   KeyFilter(long maxBytes) {
@@ -75,32 +85,76 @@ final class KeyFilter {
     }
   }
 
-  /** Returns false only if the user's key was not added since its section's last reset. */
+  /**
+   * Returns false only if the user's key was not added since its section's last rebuild started.
+   */
   @SuppressWarnings("ReferenceEquality")
   boolean mayContain(byte[] key, int offset, int length) {
     long fingerprint = computeFingerprint(key, offset, length);
-    Section section = sections.get(getSectionIndex(fingerprint));
-    if (!section.isComplete || hasBits(section.filters, fingerprint)) {
+    Section section = completeSections.get(getSectionIndex(fingerprint));
+    if (section == null || hasBits(section.filters, fingerprint)) {
       return true;
     }
-    // After a reset, the pages may have belonged to another section.
+    // After a rebuild, the pages may have belonged to another section.
     VarHandle.acquireFence();
-    return sections.get(getSectionIndex(fingerprint)) != section;
+    return completeSections.get(getSectionIndex(fingerprint)) != section;
   }
 
-  /** Empties a section, which then passes every key until {@link #markComplete}. */
-  synchronized void resetSection(int index, long expectedKeyCount) {
-    Section section = new Section();
-    section.expectedKeyCount = expectedKeyCount;
-    for (ByteBuffer[] pages : sections.getAndSet(index, section).filters) {
-      freePages.addAll(Arrays.asList(pages));
-      usedPageCount -= pages.length;
+  /** Loads the blocks of {@code keys} into the CPU's cache, so that their misses overlap. */
+  void prefetchKeys(List<byte[]> keys) {
+    long[] fingerprints = new long[keys.size()];
+    for (int i = 0; i < fingerprints.length; i++) {
+      fingerprints[i] = computeFingerprint(keys.get(i), 0, keys.get(i).length);
+    }
+    touchBlocks(completeSections, fingerprints, fingerprints.length);
+  }
+
+  private void touchBlocks(
+      AtomicReferenceArray<? extends @Nullable Section> versions, long[] fingerprints, int count) {
+    long wordSum = 0;
+    for (int i = 0; i < count; i++) {
+      Section section = versions.get(getSectionIndex(fingerprints[i]));
+      if (section != null) {
+        for (ByteBuffer[] pages : section.filters) {
+          wordSum += getPage(pages, fingerprints[i]).getLong(getBlockOffset(fingerprints[i]));
+        }
+      }
+    }
+    // A store in each call would move this object's cache line between the loops.
+    if (wordSum == Long.MIN_VALUE + 1) {
+      touchedWordSum = wordSum;
     }
   }
 
-  /** Declares that every stored key of the section has been added since its last reset. */
-  void markComplete(int index) {
-    sections.get(index).isComplete = true;
+  /**
+   * Starts an empty version of a section that is not being rebuilt. The previous version answers
+   * lookups until {@link #completeRebuild}, unless the new one needs its memory.
+   */
+  synchronized void startRebuild(int index, long expectedKeyCount) {
+    if (usedPageCount + countPages(expectedKeyCount) > maxPageCount) {
+      releasePages(completeSections.getAndSet(index, null));
+    }
+    Section section = new Section();
+    section.expectedKeyCount = expectedKeyCount;
+    sections.set(index, section);
+  }
+
+  /** Declares that every stored key of the section has been added since its rebuild started. */
+  synchronized void completeRebuild(int index) {
+    releasePages(completeSections.getAndSet(index, sections.get(index)));
+  }
+
+  private void releasePages(@Nullable Section section) {
+    if (section != null) {
+      for (ByteBuffer[] pages : section.filters) {
+        freePages.addAll(Arrays.asList(pages));
+        usedPageCount -= pages.length;
+      }
+    }
+  }
+
+  private long countPages(long keyCount) {
+    return Math.max(1, keyCount * BYTES_PER_KEY / pageBytes);
   }
 
   /** Returns how many distinct keys were added to the section, apart from false positives. */
@@ -129,10 +183,6 @@ final class KeyFilter {
     private int keyCount;
     private long overwrittenBytes;
 
-    /** Keeps the compiler from dropping the loads. */
-    @SuppressWarnings("UnusedVariable")
-    private long touchedWordSum;
-
     /** The filter may lack the key until {@link #flushKeys} returns. */
     void addKey(byte[] key, int offset, int length, int valueLength) {
       entrySizes[keyCount] = length + valueLength;
@@ -143,12 +193,7 @@ final class KeyFilter {
     }
 
     void flushKeys() {
-      for (int i = 0; i < keyCount; i++) {
-        for (ByteBuffer[] pages : sections.get(getSectionIndex(fingerprints[i])).filters) {
-          touchedWordSum +=
-              getPage(pages, fingerprints[i]).getLong(getBlockOffset(fingerprints[i]));
-        }
-      }
+      touchBlocks(sections, fingerprints, keyCount);
       synchronized (KeyFilter.this) {
         for (int i = 0; i < keyCount; i++) {
           overwrittenBytes += addFingerprint(fingerprints[i]) ? 0 : entrySizes[i];
@@ -166,8 +211,15 @@ final class KeyFilter {
   }
 
   /** Returns false if the filter already has the key. */
+  @SuppressWarnings("ReferenceEquality")
   private boolean addFingerprint(long fingerprint) {
-    Section section = sections.get(getSectionIndex(fingerprint));
+    Section newest = sections.get(getSectionIndex(fingerprint));
+    Section complete = completeSections.get(getSectionIndex(fingerprint));
+    boolean isNew = addToSection(newest, fingerprint);
+    return complete == null || complete == newest ? isNew : addToSection(complete, fingerprint);
+  }
+
+  private boolean addToSection(Section section, long fingerprint) {
     if (hasBits(section.filters, fingerprint)) {
       return false;
     }
@@ -192,8 +244,7 @@ final class KeyFilter {
     long availableCount = maxPageCount - usedPageCount;
     long pageCount =
         filters.length == 0
-            ? Math.max(
-                1, Math.min(availableCount, section.expectedKeyCount * BYTES_PER_KEY / pageBytes))
+            ? Math.max(1, Math.min(availableCount, countPages(section.expectedKeyCount)))
             : 2L * filters[filters.length - 1].length;
     section.freeCapacity = pageCount * pageBytes / BYTES_PER_KEY;
     if (filters.length > 0 && pageCount > availableCount) {

@@ -35,7 +35,7 @@ final class KeyFilterBuilder implements AutoCloseable {
   private final Executor writerThread;
   private final StorageThread thread;
 
-  /** The sections that were reset, of which the first is being scanned. */
+  /** The sections that are being rebuilt, of which the first is being scanned. */
   private final ArrayDeque<Integer> incompleteSections = new ArrayDeque<>();
 
   private final ArrayDeque<KeyRange> unreadRanges = new ArrayDeque<>();
@@ -44,7 +44,7 @@ final class KeyFilterBuilder implements AutoCloseable {
   private final long initialFileBytes;
   private LongConsumer onGarbageFound;
   private int lastCheckedIndex;
-  private boolean isAwaitingReset;
+  private boolean isAwaitingWriter;
   private volatile boolean isClosed;
 
   /**
@@ -74,7 +74,7 @@ final class KeyFilterBuilder implements AutoCloseable {
             .mapToLong(file -> file.entryCount() - file.deletionCount())
             .sum();
     for (int index = 0; index < KeyFilter.SECTION_COUNT; index++) {
-      filter.resetSection(index, HEADROOM_FACTOR * estimateKeyCount(index));
+      filter.startRebuild(index, HEADROOM_FACTOR * estimateKeyCount(index));
       incompleteSections.add(index);
     }
     thread = new StorageThread("key-filter", onFailure);
@@ -95,8 +95,8 @@ final class KeyFilterBuilder implements AutoCloseable {
       scanSection(incompleteSections.element());
       return true;
     }
-    if (!isAwaitingReset) {
-      resetStaleSection();
+    if (!isAwaitingWriter) {
+      rebuildStaleSection();
     }
     return false;
   }
@@ -129,7 +129,7 @@ final class KeyFilterBuilder implements AutoCloseable {
 
   private void completeSection(int index) {
     adder.flushKeys();
-    filter.markComplete(index);
+    filter.completeRebuild(index);
     scannedKeyCounts[index] = filter.getKeyCount(index);
     if (incompleteSections.isEmpty()) {
       double liveFraction = Arrays.stream(scannedKeyCounts).sum() / (initialEntryCount + 1);
@@ -139,7 +139,7 @@ final class KeyFilterBuilder implements AutoCloseable {
   }
 
   /** An estimate seeks every run, so it examines only one section that has grown. */
-  private void resetStaleSection() {
+  private void rebuildStaleSection() {
     for (int i = 0; i < KeyFilter.SECTION_COUNT; i++) {
       lastCheckedIndex = (lastCheckedIndex + 1) % KeyFilter.SECTION_COUNT;
       int index = lastCheckedIndex;
@@ -149,22 +149,25 @@ final class KeyFilterBuilder implements AutoCloseable {
           && keyCount > STALE_FACTOR * scannedKeyCounts[index]) {
         long liveCount = Math.min(keyCount, estimateKeyCount(index));
         if (filterCount > MAX_FILTER_COUNT || keyCount > STALE_FACTOR * liveCount) {
-          requestReset(index, HEADROOM_FACTOR * liveCount);
+          requestRebuild(index, HEADROOM_FACTOR * liveCount);
         }
         return;
       }
     }
   }
 
-  /** A batch adds its keys before it is visible, so a reset within one could lose them. */
-  private void requestReset(int index, long expectedKeyCount) {
-    isAwaitingReset = true;
+  /**
+   * A batch adds its keys before it is visible, so a rebuild that starts within one would lose
+   * them.
+   */
+  private void requestRebuild(int index, long expectedKeyCount) {
+    isAwaitingWriter = true;
     writerThread.execute(
         () -> {
-          filter.resetSection(index, expectedKeyCount);
+          filter.startRebuild(index, expectedKeyCount);
           thread.execute(
               () -> {
-                isAwaitingReset = false;
+                isAwaitingWriter = false;
                 incompleteSections.add(index);
               });
         });

@@ -18,10 +18,31 @@ record MergePlanner(List<SortedRun> runs, int maxLevel, long freeDiskBytes) {
   /** Smaller runs count as this large, so that they are merged with each other. */
   private static final long MIN_RUN_BYTES = 1 << 20;
 
+  /** Bounds the output of a step if the garbage is overestimated. */
+  private static final double MIN_LIVE_FRACTION = 0.5;
+
+  private static final double MIN_SKIPPING_GARBAGE_FRACTION = 0.125;
+
   /** Returns the input size that a step should not exceed. */
   long computeStepBytes() {
     return Math.min(
         freeDiskBytes / 4, Math.max(MIN_STEP_LIMIT_BYTES, SortedRun.sumSizes(runs) / 8));
+  }
+
+  /** Returns whether one step may merge all runs, of which it keeps {@code liveFraction}. */
+  boolean fitsOneStep(double liveFraction) {
+    return SortedRun.sumSizes(runs) * Math.max(MIN_LIVE_FRACTION, liveFraction)
+        <= computeStepBytes();
+  }
+
+  /**
+   * Returns whether the store is small and collects garbage, so that a merge of all runs will soon
+   * rewrite the output of any other merge.
+   */
+  boolean shouldSkipTiers(long garbageBytes) {
+    long totalBytes = SortedRun.sumSizes(runs);
+    return garbageBytes > totalBytes * MIN_SKIPPING_GARBAGE_FRACTION
+        && fitsOneStep(1 - (double) garbageBytes / totalBytes);
   }
 
   /** Returns whether the disk has ample space for a step that keeps this part of its input. */

@@ -78,7 +78,7 @@ final class RocksDatabase implements AutoCloseable {
   RocksDatabase(Path directory, RocksOptions options, Consumer<Throwable> onReadFailure) {
     this.directory = directory;
     this.options = options;
-    this.limiter = new BackgroundWriteLimiter(options.rateLimiter);
+    this.limiter = new BackgroundWriteLimiter(options.rateLimiter, options.fileManager);
     this.onReadFailure = onReadFailure;
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try {
@@ -226,7 +226,12 @@ final class RocksDatabase implements AutoCloseable {
 
   /** Makes all applied batches durable. Returns false if the disk is full. */
   boolean flushBatches() {
-    limiter.setSuspended(true);
+    return flushBatches(/* isUrgent= */ true);
+  }
+
+  /** Without {@code isUrgent}, the flush writes at the rate of compactions. */
+  boolean flushBatches(boolean isUrgent) {
+    limiter.startFlush(isUrgent);
     try (FlushOptions flushOptions =
         new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
       database.flush(flushOptions, List.of(metadataFamily, dataFamily));
@@ -235,7 +240,7 @@ final class RocksDatabase implements AutoCloseable {
       rethrowUnlessFull(e);
       return false;
     } finally {
-      limiter.setSuspended(false);
+      limiter.endFlush(isUrgent);
     }
   }
 

@@ -12,6 +12,7 @@ import org.rocksdb.Env;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.WriteOptions;
 
 /** RocksDB's tuning. journal/decisions/rocksdb-tuning.md has the measurements behind it. */
@@ -23,12 +24,15 @@ final class RocksOptions implements AutoCloseable {
   static final int MAX_COMPATIBLE_LEVEL = 6;
 
   private static final long MAX_WRITE_BUFFER_BYTES = 128 << 20;
+  private static final long WRITEBACK_BYTES = 512 << 10;
+
   private final List<AbstractNativeReference> resources = new ArrayList<>();
   final DBOptions database = addResource(new DBOptions());
   final ColumnFamilyOptions metadata = addResource(new ColumnFamilyOptions());
   final ColumnFamilyOptions data = addResource(new ColumnFamilyOptions());
   final WriteOptions write = addResource(new WriteOptions());
   final RateLimiter rateLimiter = addResource(BackgroundWriteLimiter.createRateLimiter());
+  final SstFileManager fileManager = addResource(BackgroundWriteLimiter.createFileManager());
   final BlockBasedTableConfig table = new BlockBasedTableConfig();
 
   RocksOptions(long memoryBytes) {
@@ -45,7 +49,12 @@ final class RocksOptions implements AutoCloseable {
         .setCreateMissingColumnFamilies(true)
         .setMaxBackgroundJobs(3)
         .setRateLimiter(rateLimiter)
-        .setBytesPerSync(1 << 20)
+        .setSstFileManager(fileManager)
+        // A file's writer waits for its previous part, so a log sync queues behind one part at
+        // most.
+        .setBytesPerSync(WRITEBACK_BYTES)
+        .setStrictBytesPerSync(true)
+        .setWritableFileMaxBufferSize(WRITEBACK_BYTES)
         .setAvoidUnnecessaryBlockingIO(true)
         .setMaxLogFileSize(8 << 20)
         .setKeepLogFileNum(3);

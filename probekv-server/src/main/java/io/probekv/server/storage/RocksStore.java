@@ -7,6 +7,7 @@ import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -109,6 +110,11 @@ final class RocksStore implements AutoCloseable {
       @Override
       public boolean mayContain(byte[] key) {
         return key[0] == StoreKeys.METADATA_PREFIX || filter.mayContain(key, 0, key.length);
+      }
+
+      @Override
+      public void prefetchKeys(List<byte[]> keys) {
+        filter.prefetchKeys(keys);
       }
 
       @Override

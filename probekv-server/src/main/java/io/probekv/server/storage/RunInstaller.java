@@ -93,14 +93,15 @@ final class RunInstaller {
   /**
    * Runs the next step of the run in progress. Returns false if the disk is full.
    *
-   * @param onProgress is told which fraction of the staged file is written, and may sleep
+   * @param isUrgent whether anybody waits for the run
+   * @param onProgress is told which fraction of the run's bytes is staged, and may sleep
    */
-  boolean runStep(DoubleConsumer onProgress) {
+  boolean runStep(boolean isUrgent, DoubleConsumer onProgress) {
     boolean isDone =
         switch (nextStep) {
           case STAGE -> stageFile(onProgress);
           case COMMIT -> commitRun();
-          case FLUSH -> database.flushBatches();
+          case FLUSH -> database.flushBatches(isUrgent);
           case INGEST -> dataEntries.isEmpty() || database.ingestFile(getStagedFile());
         };
     if (isDone && nextStep == Step.INGEST) {
@@ -122,6 +123,8 @@ final class RunInstaller {
     ByteBuffer key = ring.createWindow();
     ByteBuffer value = ring.createWindow();
     writtenEntryCount = 0;
+    double metadataBytes = metadataEntries.longStream().map(ring::getValueLength).sum();
+    double stagedShare = 1 - metadataBytes / BufferedBatch.sumBytes(batches);
     boolean isWritten =
         database.writeFile(
             getStagedFile(),
@@ -136,7 +139,7 @@ final class RunInstaller {
                             ring.selectKey(reference, key), ring.selectValue(reference, value));
                       }
                       if (++writtenEntryCount % ENTRIES_PER_PROGRESS_REPORT == 0) {
-                        onProgress.accept((double) writtenEntryCount / dataEntries.size());
+                        onProgress.accept(stagedShare * writtenEntryCount / dataEntries.size());
                       }
                     }));
     if (isWritten) {

@@ -62,6 +62,12 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
   }
 
   @Override
+  public void saveSyncedSequenceLater(long sequence) {
+    syncedSequence.saveSequenceLater(sequence);
+    spares.rethrowFailure();
+  }
+
+  @Override
   public long getRequiredSequence() {
     return syncedSequence.getRequiredSequence();
   }
@@ -140,16 +146,7 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
 
   @Override
   public void deleteSegment(int segment, boolean mayRecycle) {
-    try {
-      if (mayRecycle) {
-        spares.recycleFile(getSegmentPath(segment));
-      } else {
-        Files.delete(getSegmentPath(segment));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    DurableFiles.syncDirectory(directory);
+    spares.removeSegment(getSegmentPath(segment), mayRecycle);
   }
 
   @Override

@@ -91,7 +91,12 @@ public final class ServerStorage implements Closeable {
     }
     driver =
         new ThreadedLogDriver(
-            log, diskSpace, settings.minSyncIntervalMicros(), meters, this::reportFailure);
+            log,
+            diskSpace,
+            database.getLimiter().getCongestion(),
+            settings.minSyncIntervalMicros(),
+            meters,
+            this::reportFailure);
     resources.push(driver::close);
     store =
         new RocksStore(

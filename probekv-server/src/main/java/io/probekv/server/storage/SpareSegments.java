@@ -2,6 +2,7 @@ package io.probekv.server.storage;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -12,10 +13,13 @@ import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Files that are ready to become segments. Their blocks are already written, so a log sync changes
- * no file system metadata. Only the log's thread calls it.
+ * no file system metadata. Only the log's thread calls it. Another thread fills, recycles and
+ * deletes the files, in the order of the calls.
  */
 final class SpareSegments implements AutoCloseable {
   private static final int MAX_SPARE_COUNT = 2;
@@ -28,12 +32,17 @@ final class SpareSegments implements AutoCloseable {
   private final ArrayDeque<Path> unusedPaths = new ArrayDeque<>();
   private final ArrayDeque<Spare> spares = new ArrayDeque<>();
   private final ByteBuffer zeros = ByteBuffer.allocateDirect(FILL_CHUNK_BYTES);
+  private final Path directory;
   private final int segmentBytes;
   private final DiskSpace diskSpace;
+
+  /** After a failure no later task runs, so the deletions leave no gap among the segments. */
+  private CompletableFuture<Boolean> lastTask = CompletableFuture.completedFuture(true);
 
   private record Spare(Path path, CompletableFuture<Boolean> allocated) {}
 
   SpareSegments(Path directory, int segmentBytes, DiskSpace diskSpace) {
+    this.directory = directory;
     this.segmentBytes = segmentBytes;
     this.diskSpace = diskSpace;
     for (int i = 0; i < MAX_SPARE_COUNT; i++) {
@@ -58,23 +67,54 @@ final class SpareSegments implements AutoCloseable {
     return allocated;
   }
 
-  /** Keeps {@code file} as a spare, or deletes it if there are enough. */
-  void recycleFile(Path file) throws IOException {
-    if (!unusedPaths.isEmpty()) {
-      try {
-        Files.move(file, unusedPaths.getFirst(), StandardCopyOption.ATOMIC_MOVE);
-        addSpare();
-        return;
-      } catch (IOException e) {
-        diskSpace.rethrowUnlessFull(e);
-      }
+  /** Deletes {@code file}. With {@code mayRecycle} it becomes a spare, unless there are enough. */
+  void removeSegment(Path file, boolean mayRecycle) {
+    Path sparePath = mayRecycle ? unusedPaths.peekFirst() : null;
+    addTask(() -> moveOrDeleteFile(file, sparePath));
+    if (sparePath != null) {
+      addSpare();
     }
-    Files.delete(file);
+  }
+
+  /** Throws if a task has failed. */
+  void rethrowFailure() {
+    if (lastTask.isDone()) {
+      lastTask.join();
+    }
   }
 
   private void addSpare() {
     Path path = unusedPaths.remove();
-    spares.add(new Spare(path, CompletableFuture.supplyAsync(() -> resizeFile(path), executor)));
+    addTask(() -> resizeFile(path));
+    spares.add(new Spare(path, lastTask));
+  }
+
+  private void addTask(BooleanSupplier task) {
+    lastTask = lastTask.thenApplyAsync(previousResult -> task.getAsBoolean(), executor);
+  }
+
+  /** Returns whether {@code file} was moved. */
+  private boolean moveOrDeleteFile(Path file, @Nullable Path target) {
+    boolean isMoved = target != null && tryMoveFile(file, target);
+    try {
+      if (!isMoved) {
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    DurableFiles.syncDirectory(directory);
+    return isMoved;
+  }
+
+  private boolean tryMoveFile(Path file, Path target) {
+    try {
+      Files.move(file, target, StandardCopyOption.ATOMIC_MOVE);
+      return true;
+    } catch (IOException e) {
+      diskSpace.rethrowUnlessFull(e);
+      return false;
+    }
   }
 
   private boolean resizeFile(Path path) {
@@ -98,7 +138,10 @@ final class SpareSegments implements AutoCloseable {
 
   @Override
   public void close() {
-    executor.shutdown();
-    spares.forEach(spare -> spare.allocated.join());
+    try {
+      lastTask.join();
+    } finally {
+      executor.shutdown();
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.probekv.server.storage;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +28,12 @@ final class SyncedSequenceFile implements Closeable {
   private final Path path;
   private final DiskSpace diskSpace;
   private final long requiredSequence;
+  private final ExecutorService executor =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("probekv-log-sequence", true));
+
+  /** Until it is done, only the executor uses the fields below. */
+  private CompletableFuture<Boolean> backgroundSave = CompletableFuture.completedFuture(true);
+
   private long savedSequence = INVALID_SEQUENCE;
   private @Nullable FileChannel channel;
 
@@ -40,6 +50,21 @@ final class SyncedSequenceFile implements Closeable {
 
   /** Durably replaces the sequence. Returns false if the disk is full. */
   boolean saveSequence(long sequence) {
+    backgroundSave.join();
+    return writeSequence(sequence);
+  }
+
+  /** Starts to save the sequence, unless an earlier save is running. Throws if that one failed. */
+  void saveSequenceLater(long sequence) {
+    if (backgroundSave.isDone()) {
+      backgroundSave.join();
+      if (sequence != savedSequence) {
+        backgroundSave = CompletableFuture.supplyAsync(() -> writeSequence(sequence), executor);
+      }
+    }
+  }
+
+  private boolean writeSequence(long sequence) {
     try {
       if (sequence != savedSequence) {
         if (sequence - 1 != savedSequence) {
@@ -56,6 +81,8 @@ final class SyncedSequenceFile implements Closeable {
 
   @Override
   public void close() throws IOException {
+    executor.shutdown();
+    backgroundSave.exceptionally(error -> false).join();
     if (channel != null) {
       channel.close();
     }

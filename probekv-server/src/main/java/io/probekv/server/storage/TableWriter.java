@@ -21,8 +21,8 @@ final class TableWriter implements AutoCloseable {
 
   TableWriter(RocksOptions options, WriteBatchEncoder.@Nullable KeyListener onPut) {
     this.onPut = onPut;
-    // The kernel then writes the file back steadily, and not in one burst before its fsync.
-    fileOptions = new EnvOptions().setBytesPerSync(options.database.bytesPerSync());
+    // The file is then written back in steps like the database's own.
+    fileOptions = new EnvOptions(options.database);
     tableOptions = new Options(options.database, options.data);
     writer = new SstFileWriter(fileOptions, tableOptions);
   }

@@ -5,7 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.probekv.core.storage.log.LogDriver;
 import io.probekv.core.storage.log.SharedLog;
-import java.time.Duration;
+import io.probekv.server.loop.StallReporter;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -29,6 +29,8 @@ final class ThreadedLogDriver implements LogDriver, AutoCloseable {
   private final StorageThread syncThread;
   private final StorageThread readThread;
   private final Timer syncTimer;
+  private final StallReporter stalls;
+  private final DiskCongestion congestion;
   private long lastSyncNanos = System.nanoTime();
   private long lastSpaceCheckNanos = lastSyncNanos;
   private long lastSequenceSaveNanos = lastSyncNanos;
@@ -40,11 +42,14 @@ final class ThreadedLogDriver implements LogDriver, AutoCloseable {
   ThreadedLogDriver(
       SharedLog log,
       DiskSpace diskSpace,
+      DiskCongestion congestion,
       long minSyncIntervalMicros,
       MeterRegistry meters,
       Consumer<Throwable> onFailure) {
     this.log = log;
     this.diskSpace = diskSpace;
+    this.congestion = congestion;
+    stalls = new StallReporter(meters, "log_sync", "A write and sync of the log");
     minSyncIntervalNanos = TimeUnit.MICROSECONDS.toNanos(minSyncIntervalMicros);
     syncThread = new StorageThread("log-sync", onFailure);
     readThread = new StorageThread("log-read", onFailure);
@@ -81,9 +86,11 @@ final class ThreadedLogDriver implements LogDriver, AutoCloseable {
     if (log.hasBatches()) {
       commitBatches();
     }
-    if (isClosing || System.nanoTime() - lastSequenceSaveNanos >= SEQUENCE_SAVE_INTERVAL_NANOS) {
-      lastSequenceSaveNanos = System.nanoTime();
+    if (isClosing) {
       log.saveSyncedSequence();
+    } else if (System.nanoTime() - lastSequenceSaveNanos >= SEQUENCE_SAVE_INTERVAL_NANOS) {
+      lastSequenceSaveNanos = System.nanoTime();
+      log.saveSyncedSequenceLater();
     }
     if (System.nanoTime() - lastSpaceCheckNanos >= SPACE_CHECK_INTERVAL_NANOS) {
       lastSpaceCheckNanos = System.nanoTime();
@@ -110,7 +117,10 @@ final class ThreadedLogDriver implements LogDriver, AutoCloseable {
     writeBlocked = !log.writeBatches();
     if (!writeBlocked) {
       log.syncBatches();
-      syncTimer.record(Duration.ofNanos(System.nanoTime() - lastSyncNanos));
+      long endNanos = System.nanoTime();
+      syncTimer.record(endNanos - lastSyncNanos, TimeUnit.NANOSECONDS);
+      stalls.recordOperation(lastSyncNanos, endNanos);
+      congestion.recordSync(lastSyncNanos, endNanos);
     }
   }
 }

@@ -35,6 +35,20 @@ class KeyFilterTest {
   }
 
   @Test
+  void sectionRulesOutKeysDuringItsRebuild() {
+    KeyFilter filter = createFilter(16 << 20, KEY_COUNT);
+    IntStream.range(0, KeyFilter.SECTION_COUNT).forEach(index -> filter.startRebuild(index, 1));
+    addKeys(filter, KEY_COUNT, 2 * KEY_COUNT);
+
+    assertThat(countPassingKeys(filter, 0, 2 * KEY_COUNT)).isEqualTo(2 * KEY_COUNT);
+    assertThat(countPassingKeys(filter, -KEY_COUNT, 0)).isLessThan(KEY_COUNT / 100);
+
+    IntStream.range(0, KeyFilter.SECTION_COUNT).forEach(filter::completeRebuild);
+    assertThat(countPassingKeys(filter, KEY_COUNT, 2 * KEY_COUNT)).isEqualTo(KEY_COUNT);
+    assertThat(countPassingKeys(filter, 0, KEY_COUNT)).isLessThan(KEY_COUNT / 100);
+  }
+
+  @Test
   void keyIsAbsentFromOtherPartitions() {
     KeyFilter filter = createFilter(16 << 20, KEY_COUNT);
 
@@ -83,13 +97,17 @@ class KeyFilterTest {
 
   private static KeyFilter createFilter(long maxBytes, int keyCount) {
     KeyFilter filter = new KeyFilter(maxBytes);
+    addKeys(filter, 0, keyCount);
+    IntStream.range(0, KeyFilter.SECTION_COUNT).forEach(filter::completeRebuild);
+    return filter;
+  }
+
+  private static void addKeys(KeyFilter filter, int firstIndex, int endIndex) {
     KeyFilter.Adder adder = filter.new Adder();
-    IntStream.range(0, keyCount)
+    IntStream.range(firstIndex, endIndex)
         .mapToObj(KeyFilterTest::createKey)
         .forEach(key -> adder.addKey(key, 0, key.length, 0));
     adder.flushKeys();
-    IntStream.range(0, KeyFilter.SECTION_COUNT).forEach(filter::markComplete);
-    return filter;
   }
 
   private static long countPassingKeys(KeyFilter filter, int firstIndex, int endIndex) {

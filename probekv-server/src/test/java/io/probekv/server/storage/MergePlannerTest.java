@@ -80,6 +80,18 @@ final class MergePlannerTest {
         .isBetween(8 * GIB, 10 * GIB);
   }
 
+  @Test
+  void onlyASmallStoreWithGarbageSkipsTiers() {
+    MergePlanner small = new MergePlanner(List.of(createRun(47, 3 * GIB, 64)), MAX_LEVEL, 99 * GIB);
+    MergePlanner large = new MergePlanner(List.of(createRun(47, 9 * GIB, 64)), MAX_LEVEL, 99 * GIB);
+    MergePlanner full = new MergePlanner(small.runs(), MAX_LEVEL, 4 * GIB);
+
+    assertThat(small.shouldSkipTiers(GIB + GIB / 2)).isTrue();
+    assertThat(small.shouldSkipTiers(GIB / 4)).isFalse();
+    assertThat(large.shouldSkipTiers(8 * GIB)).isFalse();
+    assertThat(full.shouldSkipTiers(3 * GIB)).isFalse();
+  }
+
   private static RunMerge planTierMerge(List<SortedRun> runs) {
     return new MergePlanner(runs, MAX_LEVEL, Long.MAX_VALUE).planTierMerge(8, List.of());
   }

@@ -284,7 +284,7 @@ final class SortedRunsTest {
         }
         installer.startRun(batches);
         for (int i = 0; i < (runIndex == 0 ? RunInstaller.Step.values().length : stepCount); i++) {
-          assertThat(installer.runStep(fraction -> {})).isTrue();
+          assertThat(installer.runStep(true, fraction -> {})).isTrue();
         }
       }
       for (String name : DurableFiles.listNames(store)) {

@@ -37,6 +37,11 @@ public interface LogFiles {
     return true;
   }
 
+  /** Like {@link #saveSyncedSequence}, but it does not wait, and may skip {@code sequence}. */
+  default void saveSyncedSequenceLater(long sequence) {
+    saveSyncedSequence(sequence);
+  }
+
   /** Returns the frame that the log must reach, by the record of earlier runs, or 0 without one. */
   default long getRequiredSequence() {
     return 0;
@@ -48,6 +53,9 @@ public interface LogFiles {
    */
   byte[] readBytes(int segment, int offset, int maxLength);
 
-  /** Durably deletes a segment. With {@code mayRecycle}, its space may be kept for a later one. */
+  /**
+   * Deletes a segment, possibly later, but durably before the next one. With {@code mayRecycle},
+   * its space may be kept for a later segment.
+   */
   void deleteSegment(int segment, boolean mayRecycle);
 }

@@ -95,7 +95,15 @@ final class LogFrameWriter {
    * is full.
    */
   boolean saveSyncedSequence() {
-    return files.saveSyncedSequence(holdsLossMarker ? LOSS_MARKER : syncedSequence);
+    return files.saveSyncedSequence(getCounterSequence());
+  }
+
+  void saveSyncedSequenceLater() {
+    files.saveSyncedSequenceLater(getCounterSequence());
+  }
+
+  private long getCounterSequence() {
+    return holdsLossMarker ? LOSS_MARKER : syncedSequence;
   }
 
   long getEpoch() {
@@ -134,8 +142,10 @@ final class LogFrameWriter {
       return false;
     }
     syncFrame();
+    // The loss of a later summary shows as a written segment without a frame.
+    boolean isSaved = started || saveSyncedSequence();
     started = true;
-    return saveSyncedSequence() && files.markSegmentWritten(index.getLastSegment());
+    return isSaved && files.markSegmentWritten(index.getLastSegment());
   }
 
   /**

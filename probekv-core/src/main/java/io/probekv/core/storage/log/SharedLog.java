@@ -132,12 +132,14 @@ public final class SharedLog {
     }
   }
 
-  /**
-   * Records the frames that were acknowledged after one sync. The driver calls it periodically, and
-   * before it stops.
-   */
+  /** Records the frames that were acknowledged after one sync, before the driver stops. */
   public void saveSyncedSequence() {
     writer.saveSyncedSequence();
+  }
+
+  /** Records those frames without delaying the next sync. The driver calls it periodically. */
+  public void saveSyncedSequenceLater() {
+    writer.saveSyncedSequenceLater();
   }
 
   /**

@@ -1,0 +1,1 @@
+# The late stall was the log waiting behind background writes
