@@ -25,15 +25,18 @@ final class DirectLocks {
   private final ClientLoop loop;
   private final AttemptIdentity attempt;
   private final String label;
+  private final boolean mayTakePermit;
   private List<DirectGrant> unreportedGrants = List.of();
   private long reportedAtMicros;
   private int stepCount = 1;
   private boolean hasCongestedLock;
 
-  DirectLocks(ClientLoop loop, AttemptIdentity attempt, String label) {
+  DirectLocks(ClientLoop loop, AttemptIdentity attempt, TransactionOptions options) {
     this.loop = loop;
     this.attempt = attempt;
-    this.label = label;
+    label = options.label();
+    long lockTimeoutMs = options.lockTimeout().toMillis();
+    mayTakePermit = lockTimeoutMs == 0 || lockTimeoutMs >= TxnRequest.TryLock.MIN_LOCK_TIMEOUT_MS;
     reportedAtMicros = loop.getNowMicros();
   }
 
@@ -79,7 +82,7 @@ final class DirectLocks {
     }
     leader.sendRepeatable(
         new TxnRequest.TryLock(
-            shard.id(), attempt, label, stepCount, read.exclusive(), keys, hasCongestedLock),
+            shard.id(), attempt, label, stepCount, read.exclusive(), keys, hasCongestedLock, mayTakePermit && !hasCongestedLock),
         hasCongestedLock,
         reply -> {
           if (reply instanceof TxnReply.Locked locked) {

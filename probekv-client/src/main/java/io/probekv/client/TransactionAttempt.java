@@ -453,7 +453,7 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
         loop.getRoutingTable().recordLeader(slot, values.leaderId());
         hasReadUncommitted |= values.hasUncommitted();
         if (values.attempt() != null) {
-          directLocks = new DirectLocks(loop, values.attempt(), options.label());
+          directLocks = new DirectLocks(loop, values.attempt(), options);
         }
         if (directLocks != null && values.hasCongestedLock()) {
           directLocks.recordCongestedLock();

@@ -112,7 +112,11 @@ public final class Node {
     context.registerNode(loop.getLoopIndex(), this);
   }
 
-  private void tryLock(TxnRequest.TryLock request, Consumer<Reply> onReply) {
+  private void tryLock(TxnRequest.TryLock received, Consumer<Reply> onReply) {
+    TxnRequest.TryLock request =
+        context.settings.txn().lockTimeoutMs() < TxnRequest.TryLock.MIN_LOCK_TIMEOUT_MS
+            ? received.withoutPermit()
+            : received;
     int hostIndex = Math.floorMod(request.shardId(), loop.getLoopCount());
     if (hostIndex != loop.getLoopIndex()) {
       context.forwardRequest(

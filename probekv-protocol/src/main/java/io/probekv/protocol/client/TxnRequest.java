@@ -61,7 +61,9 @@ public sealed interface TxnRequest extends Request {
    * the attempt back and retry.
    *
    * @param stepCount the attempt's lock requests so far, with this one; a hint for load control
-   * @param hasCongestedLock whether a reply has said so. Otherwise a congested key is refused.
+   * @param hasCongestedLock whether a reply has said so. Otherwise a congested key needs a permit.
+   * @param mayTakePermit whether the shard may grant that permit. The client has no lock timeout
+   *     below {@link #MIN_LOCK_TIMEOUT_MS}, and passes {@code hasCongestedLock} on.
    */
   @Tag(7)
   record TryLock(
@@ -71,9 +73,16 @@ public sealed interface TxnRequest extends Request {
       int stepCount,
       boolean exclusive,
       List<Key> keys,
-      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean hasCongestedLock)
+      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean hasCongestedLock,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean mayTakePermit)
       implements TxnRequest {
     public static final int MAX_KEY_COUNT = 8;
+
+    /**
+     * An attempt with a shorter lock timeout needs no permit and never waits directly. Its timeout
+     * limits thrashing by itself, and a deferral would only make it fail.
+     */
+    public static final int MIN_LOCK_TIMEOUT_MS = 250;
 
     public TryLock(
         int shardId,
@@ -82,7 +91,12 @@ public sealed interface TxnRequest extends Request {
         int stepCount,
         boolean exclusive,
         List<Key> keys) {
-      this(shardId, attempt, label, stepCount, exclusive, keys, false);
+      this(shardId, attempt, label, stepCount, exclusive, keys, false, false);
+    }
+
+    public TryLock withoutPermit() {
+      return new TryLock(
+          shardId, attempt, label, stepCount, exclusive, keys, hasCongestedLock, false);
     }
   }
 

@@ -53,7 +53,8 @@ final class DirectLockRouter {
             3,
             read.exclusive(),
             read.keys(),
-            read.handle() % 4 != 0),
+            read.handle() % 4 != 0,
+            true),
         reply -> {
           connection.close();
           // A lost reply leaves a lock that the coordinator never hears of.

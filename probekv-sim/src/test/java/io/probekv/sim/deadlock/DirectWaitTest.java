@@ -1,5 +1,6 @@
 package io.probekv.sim.deadlock;
 
+import io.probekv.core.shard.locking.DirectLocker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.ErrorCode;
@@ -35,6 +36,7 @@ class DirectWaitTest extends FullPoolFixture {
           .attempt();
 
   private boolean hasCongestedLock = true;
+  private boolean mayTakePermit = true;
 
   DirectWaitTest() {
     exemptHolder(plainKey);
@@ -74,6 +76,20 @@ class DirectWaitTest extends FullPoolFixture {
     assertRefused(requestDirectly(keys.get(5)));
 
     assertRefused(requestDirectly(keys.get(0)));
+  }
+
+  @Test
+  void firstCongestedKeyTakesAFreePermitIfTheClientAllowsIt() {
+    hasCongestedLock = false;
+    holders.forEach(holder -> holder.rollBack());
+    endBacklog();
+    mayTakePermit = false;
+    assertThat(requestDirectly(keys.get(5)).getNow(null)).isEqualTo(DirectLocker.REFUSED);
+
+    mayTakePermit = true;
+    TxnReply.Locked locked = (TxnReply.Locked) requestDirectly(keys.get(5)).getNow(null);
+
+    assertThat(locked.values().hasCongestedLock()).isTrue();
   }
 
   @Test
@@ -119,7 +135,7 @@ class DirectWaitTest extends FullPoolFixture {
         leader
             .openConnection(2)
             .sendRequest(
-                new TxnRequest.TryLock(2, attempt, "", 2, true, List.of(key), hasCongestedLock));
+                new TxnRequest.TryLock(2, attempt, "", 2, true, List.of(key), hasCongestedLock, mayTakePermit));
     fixture.simulator.runForMs(10);
     return reply;
   }

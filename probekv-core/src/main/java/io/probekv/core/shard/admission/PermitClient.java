@@ -1,5 +1,8 @@
 package io.probekv.core.shard.admission;
 
+import java.util.Objects;
+import io.probekv.protocol.client.AttemptIdentity;
+import io.probekv.protocol.client.TxnRequest;
 import io.probekv.core.flow.CongestedKeys;
 import io.probekv.core.flow.FlowSettings;
 import io.probekv.core.flow.KeyPermitLimit;
@@ -59,10 +62,14 @@ public final class PermitClient {
 
   /** A transaction that has, or waits for, a permit. */
   private static final class Requester {
-    final ShardMessage.Acquire call;
+    final TxnId txnId;
+    final long age;
+
+    /** Null for a direct request, which is never deferred. */
+    final ShardMessage.@Nullable Acquire call;
+
     final long createdMs;
     final Key key;
-
     final int poolShardId;
     final boolean isLarge;
 
@@ -74,15 +81,29 @@ public final class PermitClient {
     /** The server that got its latest request. */
     int poolServerId;
 
+    Requester(ShardMessage.Acquire call, long createdMs, Key key, int poolShardId) {
+      this(call.txnId(), call.options().age(), call, createdMs, key, poolShardId);
+    }
+
     Requester(
-        ShardMessage.Acquire call, long createdMs, Key key, int poolShardId, boolean isLarge) {
-      this.isLarge = isLarge;
+        TxnId txnId,
+        long age,
+        ShardMessage.@Nullable Acquire call,
+        long createdMs,
+        Key key,
+        int poolShardId) {
+      this.txnId = txnId;
+      this.age = age;
       this.call = call;
       this.createdMs = createdMs;
       this.key = key;
-
-      this.sinceMs = createdMs;
       this.poolShardId = poolShardId;
+      sinceMs = createdMs;
+      isLarge = call != null && call.options().isLarge();
+    }
+
+    ShardMessage.Acquire getDeferredCall() {
+      return Objects.requireNonNull(call);
     }
 
     int takeConflictSample() {
@@ -156,7 +177,7 @@ public final class PermitClient {
     congestedKeys.recordFirstLocks(call.keys());
     // All calls of a reader may need a permit. They use one pool, so that none waits for a second.
     int poolShardId = findPoolShardId(call.mode() == LockMode.SHARED ? 1 : getPoolCount());
-    Requester requester = new Requester(call, createdMs, key, poolShardId, false);
+    Requester requester = new Requester(call, createdMs, key, poolShardId);
     if (mayPresumePermit && presumesFreePermit()) {
       takePermit(requester);
       return false;
@@ -164,6 +185,32 @@ public final class PermitClient {
     deferred.put(call.txnId(), requester);
     sendRequest(requester);
     return true;
+  }
+
+  /** Returns whether {@code request} has a permit without asking the pool, or needs none. */
+  public boolean admitsAtOnce(TxnRequest.TryLock request) {
+    if (!request.mayTakePermit() || !request.exclusive() || request.keys().size() != 1) {
+      return false;
+    }
+    Lock lock = table.findLock(request.keys().get(0));
+    return presumesFreePermit()
+        || (lock != null && lock.getWaiterCount() >= MAX_QUEUE_LENGTH_WITH_PERMIT);
+  }
+
+  /** Takes the permit of a {@code request} that {@link #admitsAtOnce} has accepted. */
+  public void takeDirectPermit(TxnRequest.TryLock request) {
+    AttemptIdentity attempt = request.attempt();
+    if (!admitted.containsKey(attempt.txnId()) && !deferred.containsKey(attempt.txnId())) {
+      congestedKeys.recordFirstLocks(request.keys());
+      takePermit(
+          new Requester(
+              attempt.txnId(),
+              attempt.getAge(),
+              null,
+              loop.getMonotonicMs(),
+              request.keys().get(0),
+              findPoolShardId(getPoolCount())));
+    }
   }
 
   /**
@@ -177,7 +224,7 @@ public final class PermitClient {
       return false;
     }
     Requester requester =
-        new Requester(call, createdMs, call.keys().get(0), findPoolShardId(1), true);
+        new Requester(call, createdMs, call.keys().get(0), findPoolShardId(1));
     deferred.put(call.txnId(), requester);
     sendRequest(requester);
     return true;
@@ -213,6 +260,7 @@ public final class PermitClient {
     Requester requester = admitted.get(owner.getTxnId());
     boolean isStarting =
         requester != null
+            && requester.call != null
             && requester.call.waitId() == waiter.getWaitId()
             && !owner.hasFlag(LockOwner.Flag.BLOCKS_OTHERS)
             && !owner.hasSeveralWaiters();
@@ -230,7 +278,7 @@ public final class PermitClient {
     Requester requester = deferred.get(txnId);
     if (requester != null) {
       releasePermit(txnId);
-      listener.onCallAdmitted(requester.call);
+      listener.onCallAdmitted(requester.getDeferredCall());
     }
   }
 
@@ -247,7 +295,7 @@ public final class PermitClient {
   void forEachCallDeferredSince(long maxSinceMs, Consumer<ShardMessage.Acquire> action) {
     deferred.values().stream()
         .filter(requester -> requester.sinceMs <= maxSinceMs)
-        .forEach(requester -> action.accept(requester.call));
+        .forEach(requester -> action.accept(requester.getDeferredCall()));
   }
 
   /** Returns the permit of {@code txnId}, or cancels its request for one. */
@@ -303,7 +351,7 @@ public final class PermitClient {
     for (Requester requester : admitted.values()) {
       long elapsedMs = nowMs - requester.sinceMs;
       // The pool of large transactions may have one permit, which an idle holder must not keep.
-      if ((!requester.isLarge || table.findWaitingOwner(requester.call.txnId()) != null)
+      if ((!requester.isLarge || table.findWaitingOwner(requester.txnId) != null)
           && nowMs - requester.createdMs >= RESEND_INTERVAL_MS
           && elapsedMs < MAX_RENEWAL_MS) {
         sendToPool(createRequest(requester, true));
@@ -324,9 +372,9 @@ public final class PermitClient {
     return new PermitMessage.RequestPermit(
         requester.poolShardId,
         context.shardId,
-        requester.call.txnId(),
-        requester.call.options().age(),
-        requester.call.options().remainingMs(),
+        requester.txnId,
+        requester.age,
+        requester.call == null ? 0 : requester.call.options().remainingMs(),
         congestedKeys.getCountedKeyCount(),
         0,
         isAdmitted,
@@ -353,7 +401,7 @@ public final class PermitClient {
     } else if (reply.status() == PermitMessage.Status.REFUSED) {
       overloadedUntilMs =
           requester.isLarge ? overloadedUntilMs : loop.getMonotonicMs() + settings.maxBurstMs();
-      listener.onCallRefused(requester.call, requester.key);
+      listener.onCallRefused(requester.getDeferredCall(), requester.key);
     }
   }
 
@@ -374,17 +422,17 @@ public final class PermitClient {
   /** Counts {@code requester} against the pool's limit without waiting for its reply. */
   private void takePermit(Requester requester) {
     if (countSerialWaiters(requester) < MAX_QUEUE_LENGTH_WITH_PERMIT) {
-      admitted.put(requester.call.txnId(), requester);
+      admitted.put(requester.txnId, requester);
       sendToPool(createRequest(requester, true));
     }
   }
 
   private void admitRequester(Requester requester) {
-    TxnId txnId = requester.call.txnId();
+    TxnId txnId = requester.txnId;
     deferred.remove(txnId);
     requester.sinceMs = loop.getMonotonicMs();
     admitted.put(txnId, requester);
-    listener.onCallAdmitted(requester.call);
+    listener.onCallAdmitted(requester.getDeferredCall());
     if (requester.isLarge) {
       return;
     }
@@ -400,7 +448,8 @@ public final class PermitClient {
   /** Returns the length of the requester's queue, or 0 for readers, which it grants together. */
   private int countSerialWaiters(Requester requester) {
     Lock lock = table.findLock(requester.key);
-    return lock == null || requester.call.mode() == LockMode.SHARED ? 0 : lock.getWaiterCount();
+    boolean isShared = requester.call != null && requester.call.mode() == LockMode.SHARED;
+    return lock == null || isShared ? 0 : lock.getWaiterCount();
   }
 
   private void sendRequest(Requester requester) {
@@ -420,7 +469,7 @@ public final class PermitClient {
           new PermitMessage.ReleasePermit(
               requester.poolShardId,
               context.shardId,
-              requester.call.txnId(),
+              requester.txnId,
               requester.takeConflictSample(),
               requester.isLarge);
       sendToPool(release);

@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Grants the locks that a client requests at this leader instead of at its coordinator, which saves
  * two hops. A refused request is repeated through the coordinator, where the deadlock detector
- * expects every wait to start. So is a transaction's first request for a congested key, which needs
- * a permit. Its later requests wait briefly in {@link DirectWaits}.
+ * expects every wait to start. So is a transaction's first request for a congested key, if it
+ * would have to wait for a permit. A request for such a key waits briefly in {@link DirectWaits}.
  *
  * <p>The coordinator learns of a grant from the client's next request. If that never comes, the
  * {@code OwnerMonitor} releases the locks.
@@ -137,7 +137,8 @@ public final class DirectLocker implements LeaderComponent {
   }
 
   private void lockCachedKeys(TxnRequest.TryLock request, Consumer<Reply> onReply) {
-    if (!admitsRequest(request) || needsPermit(request)) {
+    boolean needsPermit = needsPermit(request);
+    if (!admitsRequest(request) || (needsPermit && !locks.getPermits().admitsAtOnce(request))) {
       onReply.accept(REFUSED);
       return;
     }
@@ -149,17 +150,20 @@ public final class DirectLocker implements LeaderComponent {
       }
       isFree &= !locks.getTable().isLocked(keys.get(i));
     }
-    if (!canReadValues(request) || !(isFree || mayWait(request))) {
+    if (!canReadValues(request) || !(isFree || mayWait(request, needsPermit))) {
       onReply.accept(REFUSED);
       return;
     }
     ShardTransaction transaction = recordRequest(request, !isFree);
+    if (needsPermit) {
+      locks.getPermits().takeDirectPermit(request);
+    }
     if (isFree) {
       LockMode mode = request.exclusive() ? LockMode.EXCLUSIVE : LockMode.SHARED;
       for (int i = 0; i < keys.size(); i++) {
         locks.getTable().acquire(transaction, DirectWaits.WAIT_ID, keys.get(i), mode);
       }
-      onReply.accept(readValues(transaction, request));
+      onReply.accept(readValues(transaction, request, needsPermit));
     } else {
       Key key = keys.get(0);
       locks
@@ -167,7 +171,8 @@ public final class DirectLocker implements LeaderComponent {
           .startWait(
               transaction,
               key,
-              result -> onReply.accept(createReply(transaction, request, result)));
+              needsPermit,
+              result -> onReply.accept(createReply(transaction, request, needsPermit, result)));
       locks.getDetector().onRequestQueued(transaction, DirectWaits.WAIT_ID, null);
       locks.getDepthLimiter().onHolderQueued(key);
     }
@@ -195,14 +200,14 @@ public final class DirectLocker implements LeaderComponent {
             .hasCongestedKey(request.keys(), mode, request.attempt().readsUncommitted());
   }
 
-  private boolean mayWait(TxnRequest.TryLock request) {
+  private boolean mayWait(TxnRequest.TryLock request, boolean takesPermit) {
     Key key = request.keys().get(0);
     ShardTransaction transaction = registry.findTransaction(request.attempt().txnId());
     // The holder's write will be ahead of the attempt's age.
     return request.attempt().readsUncommitted()
         && request.exclusive()
         && request.keys().size() == 1
-        && request.hasCongestedLock()
+        && (request.hasCongestedLock() || takesPermit)
         && (transaction == null || locks.getTable().getHeldMode(transaction, key) == null);
   }
 
@@ -227,7 +232,7 @@ public final class DirectLocker implements LeaderComponent {
   }
 
   private Reply createReply(
-      ShardTransaction transaction, TxnRequest.TryLock request, DirectWaits.Result result) {
+      ShardTransaction transaction, TxnRequest.TryLock request, boolean isFirstCongested, DirectWaits.Result result) {
     if (result == DirectWaits.Result.TOO_DEEP) {
       if (!transaction.hasHolds()) {
         // The coordinator does not know this shard, so its rollback would not reach it.
@@ -241,11 +246,11 @@ public final class DirectLocker implements LeaderComponent {
     }
     // After a refusal the lock stays, and serves the same request from the coordinator.
     return servesKeys(request.keys()) && canGrantKeys(request.keys()) && canReadValues(request)
-        ? readValues(transaction, request)
+        ? readValues(transaction, request, isFirstCongested)
         : REFUSED;
   }
 
-  private Reply readValues(ShardTransaction transaction, TxnRequest.TryLock request) {
+  private Reply readValues(ShardTransaction transaction, TxnRequest.TryLock request, boolean isFirstCongested) {
     ValueAttributes attributes = new ValueAttributes(context.state, request.keys().size());
     List<byte @Nullable []> values = new ArrayList<>(request.keys().size());
     boolean isAheadOfAge = false;
@@ -264,7 +269,8 @@ public final class DirectLocker implements LeaderComponent {
             isAheadOfAge,
             attributes.getKinds(),
             attributes.getTtlsMs(),
-            null),
+            null,
+            isFirstCongested),
         isAheadOfAge ? -transaction.lockToken : transaction.lockToken);
   }
 
