@@ -82,7 +82,14 @@ final class DirectLocks {
     }
     leader.sendRepeatable(
         new TxnRequest.TryLock(
-            shard.id(), attempt, label, stepCount, read.exclusive(), keys, hasCongestedLock, mayTakePermit && !hasCongestedLock),
+            shard.id(),
+            attempt,
+            label,
+            stepCount,
+            read.exclusive(),
+            keys,
+            hasCongestedLock,
+            mayTakePermit && !hasCongestedLock),
         hasCongestedLock,
         reply -> {
           if (reply instanceof TxnReply.Locked locked) {

@@ -5,8 +5,11 @@ package io.probekv.server.loop;
  * urgent work recently never polls. See journal/decisions/urgent-work.md.
  */
 final class PollTimer {
-  /** A poll without input costs about 1 microsecond. */
-  static final long INTERVAL_NANOS = 100_000;
+  /**
+   * A poll also reads every other socket, whose packets would otherwise share one read. At 0.1 ms
+   * that cost a tenth of a saturated server's throughput.
+   */
+  static final long INTERVAL_NANOS = 1_000_000;
 
   static final long ACTIVE_NANOS = 20_000_000;
 

@@ -71,7 +71,7 @@ final class UrgentWorkTest {
                 sender.execute(() -> sender.runUrgently(sendBoth));
                 sent.join();
               });
-          queueTasks(() -> LockSupport.parkNanos(10 * PollTimer.INTERVAL_NANOS));
+          queueTasks(() -> LockSupport.parkNanos(PollTimer.INTERVAL_NANOS));
         });
 
     turnEnd.join();

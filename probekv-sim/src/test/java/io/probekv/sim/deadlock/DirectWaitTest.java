@@ -1,8 +1,8 @@
 package io.probekv.sim.deadlock;
 
-import io.probekv.core.shard.locking.DirectLocker;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.shard.locking.DirectLocker;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.client.AttemptIdentity;
@@ -135,7 +135,8 @@ class DirectWaitTest extends FullPoolFixture {
         leader
             .openConnection(2)
             .sendRequest(
-                new TxnRequest.TryLock(2, attempt, "", 2, true, List.of(key), hasCongestedLock, mayTakePermit));
+                new TxnRequest.TryLock(
+                    2, attempt, "", 2, true, List.of(key), hasCongestedLock, mayTakePermit));
     fixture.simulator.runForMs(10);
     return reply;
   }

@@ -1,8 +1,5 @@
 package io.probekv.core.shard.admission;
 
-import java.util.Objects;
-import io.probekv.protocol.client.AttemptIdentity;
-import io.probekv.protocol.client.TxnRequest;
 import io.probekv.core.flow.CongestedKeys;
 import io.probekv.core.flow.FlowSettings;
 import io.probekv.core.flow.KeyPermitLimit;
@@ -17,11 +14,14 @@ import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.client.AttemptIdentity;
+import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.ShardMessage.PermitMessage;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -223,8 +223,7 @@ public final class PermitClient {
         || deferred.containsKey(call.txnId())) {
       return false;
     }
-    Requester requester =
-        new Requester(call, createdMs, call.keys().get(0), findPoolShardId(1));
+    Requester requester = new Requester(call, createdMs, call.keys().get(0), findPoolShardId(1));
     deferred.put(call.txnId(), requester);
     sendRequest(requester);
     return true;

@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Grants the locks that a client requests at this leader instead of at its coordinator, which saves
  * two hops. A refused request is repeated through the coordinator, where the deadlock detector
- * expects every wait to start. So is a transaction's first request for a congested key, if it
- * would have to wait for a permit. A request for such a key waits briefly in {@link DirectWaits}.
+ * expects every wait to start. So is a transaction's first request for a congested key, if it would
+ * have to wait for a permit. A request for such a key waits briefly in {@link DirectWaits}.
  *
  * <p>The coordinator learns of a grant from the client's next request. If that never comes, the
  * {@code OwnerMonitor} releases the locks.
@@ -232,7 +232,10 @@ public final class DirectLocker implements LeaderComponent {
   }
 
   private Reply createReply(
-      ShardTransaction transaction, TxnRequest.TryLock request, boolean isFirstCongested, DirectWaits.Result result) {
+      ShardTransaction transaction,
+      TxnRequest.TryLock request,
+      boolean isFirstCongested,
+      DirectWaits.Result result) {
     if (result == DirectWaits.Result.TOO_DEEP) {
       if (!transaction.hasHolds()) {
         // The coordinator does not know this shard, so its rollback would not reach it.
@@ -250,7 +253,8 @@ public final class DirectLocker implements LeaderComponent {
         : REFUSED;
   }
 
-  private Reply readValues(ShardTransaction transaction, TxnRequest.TryLock request, boolean isFirstCongested) {
+  private Reply readValues(
+      ShardTransaction transaction, TxnRequest.TryLock request, boolean isFirstCongested) {
     ValueAttributes attributes = new ValueAttributes(context.state, request.keys().size());
     List<byte @Nullable []> values = new ArrayList<>(request.keys().size());
     boolean isAheadOfAge = false;

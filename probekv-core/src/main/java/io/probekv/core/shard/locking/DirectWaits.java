@@ -53,7 +53,8 @@ final class DirectWaits {
    * Requests {@code key}, which another transaction holds, in {@code EXCLUSIVE} mode. {@code
    * transaction} must have no other wait, and no hold that has not served a read.
    */
-  void startWait(ShardTransaction transaction, Key key, boolean isFirstCongested, Consumer<Result> onEnded) {
+  void startWait(
+      ShardTransaction transaction, Key key, boolean isFirstCongested, Consumer<Result> onEnded) {
     long deadlineMs = context.loop.getMonotonicMs() + MAX_WAIT_MS;
     waits.put(transaction.getTxnId(), new Wait(transaction, key, deadlineMs, onEnded));
     // Its other locks are private, so holders of congested locks go first.
