@@ -51,7 +51,7 @@ public final class StandbyCommand {
               paramLabel = "HOST:PORT",
               description = "Addresses of the primary, as the standby's servers reach them.")
           List<String> sources,
-      @Option(names = "--no-wait", description = "Do not wait until the first copy is complete.")
+      @Option(names = "--no-wait", description = "Do not wait until the standby has caught up.")
           boolean skipsWait)
       throws IOException {
     List<String> addresses = sources.stream().map(String::strip).toList();
@@ -63,7 +63,7 @@ public final class StandbyCommand {
                 .start(String.join(",", addresses), new SecureRandom().nextLong() | 1)
                 .thenCompose(
                     status ->
-                        skipsWait ? CompletableFuture.completedFuture(status) : admin.awaitCopy()));
+                        skipsWait ? CompletableFuture.completedFuture(status) : admin.awaitCatchUp()));
   }
 
   @Command(name = "status", description = "Show a standby's state and lag.")

@@ -1,5 +1,6 @@
 package io.probekv.client.internal;
 
+import java.util.Objects;
 import io.probekv.client.AsyncTransaction;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.TransactionOptions;
@@ -25,6 +26,9 @@ import java.util.function.Supplier;
 public final class StandbyAdmin {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final long POLL_INTERVAL_MICROS = 100_000;
+
+  /** After this long, every puller uses new addresses, so further progress proves them right. */
+  private static final long ADDRESS_CHANGE_MICROS = 1_000_000;
 
   private final ProbeKvClient client;
   private final ShardControl shards;
@@ -66,9 +70,23 @@ public final class StandbyAdmin {
                     .thenCompose(state -> awaitConnection(id)));
   }
 
-  /** Completes once the first copy is complete. */
-  public CompletableFuture<StandbyStatus> awaitCopy() {
-    return awaitStatus(status -> status.state() != StandbyStatus.State.COPYING)
+  /** Completes once the standby has the commits up to shortly after its first copy or this call. */
+  public CompletableFuture<StandbyStatus> awaitCatchUp() {
+    return awaitTimestamp(0)
+        .thenCompose(
+            status ->
+                awaitTimestamp(
+                    Objects.requireNonNullElse(status.timestamp(), 0L)
+                        + 1000 * Objects.requireNonNullElse(status.lagMs(), 0L)
+                        + ADDRESS_CHANGE_MICROS));
+  }
+
+  private CompletableFuture<StandbyStatus> awaitTimestamp(long timestamp) {
+    return awaitStatus(
+            status ->
+                status.state() != StandbyStatus.State.COPYING
+                    && (status.state() != StandbyStatus.State.FOLLOWING
+                        || Objects.requireNonNull(status.timestamp()) >= timestamp))
         .thenApply(status -> requireUnbroken(status, ""));
   }
 

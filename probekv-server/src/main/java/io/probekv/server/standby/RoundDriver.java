@@ -19,7 +19,12 @@ import org.jspecify.annotations.Nullable;
  * outcome. So a round that lacks a vote for long is aborted, and its changes stay staged.
  */
 final class RoundDriver extends StandbyWorker {
-  private static final long ROUND_INTERVAL_MICROS = 100_000;
+  private static final long MIN_ROUND_INTERVAL_MICROS = 100_000;
+
+  /** A round costs this thread two requests for each shard, and delays reads while it lasts. */
+  private static final long ROUND_INTERVAL_MICROS_PER_SHARD = 100;
+
+
   private static final long POLL_INTERVAL_MICROS = 20_000;
   private static final long MIN_VOTE_TIMEOUT_MICROS = 500_000;
 
@@ -67,7 +72,13 @@ final class RoundDriver extends StandbyWorker {
         : CompletableFuture.completedFuture(
             Math.max(
                 POLL_INTERVAL_MICROS,
-                roundStartMicros + ROUND_INTERVAL_MICROS - transport.getNowMicros()));
+                computeNextRoundMicros() - transport.getNowMicros()));
+  }
+
+  private long computeNextRoundMicros() {
+    int shardCount = transport.getClusterMap().shards().size();
+    return roundStartMicros
+        + Math.max(MIN_ROUND_INTERVAL_MICROS, ROUND_INTERVAL_MICROS_PER_SHARD * shardCount);
   }
 
   private CompletableFuture<Long> broadcastControl(StandbyControl control) {
@@ -191,7 +202,7 @@ final class RoundDriver extends StandbyWorker {
             .min()
             .orElseThrow();
     if (stagedTimestamp <= control.getSourceTimestamp()
-        || transport.getNowMicros() < roundStartMicros + ROUND_INTERVAL_MICROS) {
+        || transport.getNowMicros() < computeNextRoundMicros()) {
       return rounds;
     }
     roundStartMicros = transport.getNowMicros();

@@ -1,5 +1,7 @@
 package io.probekv.server.standby;
 
+import io.probekv.client.ProbeKvClient;
+import io.probekv.protocol.SnapshotInfo;
 import io.probekv.client.ScanPage;
 import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.Key;
@@ -100,11 +102,11 @@ final class SnapshotCopier {
 
   private CompletableFuture<ScanPage> readPage(byte[] cursor) {
     StandbyControl control = worker.getControl();
+    String name = SourceConnection.getSnapshotName(control.id());
     TransactionOptions options =
         TransactionOptions.READ_ONLY
             .withLabel("standby")
-            .withSnapshot(
-                SourceConnection.getSnapshotName(control.id()),
+            .withSnapshot(name,
                 control.getPlan().snapshotTimestamp());
     return worker.callSource(
         client ->
@@ -113,7 +115,24 @@ final class SnapshotCopier {
                     options,
                     transaction ->
                         transaction.scanPage(Key.of(""), cursor, Limits.MAX_SCAN_PAGE_KEYS))
+                .exceptionallyCompose(error -> explainReadError(client, name, error))
                 .thenApply(page -> Puller.requireSameEpoch(client, control, page)));
+  }
+
+  private static CompletableFuture<ScanPage> explainReadError(
+      ProbeKvClient client, String name, Throwable error) {
+    return client
+        .getSnapshotAdmin()
+        .listAsync()
+        .thenCompose(
+            snapshots ->
+                CompletableFuture.failedFuture(
+                    snapshots.stream()
+                            .filter(snapshot -> snapshot.state() != SnapshotInfo.State.DROPPED)
+                            .anyMatch(snapshot -> snapshot.name().equals(name))
+                        ? error
+                        : new StandbyBrokenException(
+                            "the primary no longer has the snapshot " + name)));
   }
 
   private CompletableFuture<List<ShardResult>> loadEntries(List<ScanEntry> entries) {

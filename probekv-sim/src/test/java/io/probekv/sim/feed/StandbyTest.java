@@ -111,6 +111,16 @@ final class StandbyTest {
   }
 
   @Test
+  void deletedSnapshotBreaksTheFirstCopy() {
+    clients.awaitResult(admin.start("primary:7400", 1));
+    link.interruptLink(2000);
+    clients.awaitResult(primaryClient.getSnapshotAdmin().deleteAsync("standby-0000000000000001"));
+
+    assertThatThrownBy(() -> clients.awaitResult(admin.awaitCatchUp()))
+        .hasMessageContaining("no longer has the snapshot");
+  }
+
+  @Test
   void recordsAndTtlsCarryOverFromTheCopyAndFromTheFeed() {
     TransactionOptions options = TransactionOptions.DEFAULT.withRecordTtl(Duration.ofSeconds(60));
     Operations payment = new Operations().add("counter", 1);
@@ -242,7 +252,7 @@ final class StandbyTest {
 
   private void startStandby() {
     clients.awaitResult(admin.start("primary:7400", simulator.getRandom().nextLong() | 1));
-    assertThat(clients.awaitResult(admin.awaitCopy()).state())
+    assertThat(clients.awaitResult(admin.awaitCatchUp()).state())
         .isEqualTo(StandbyStatus.State.FOLLOWING);
   }
 
