@@ -8,11 +8,11 @@ import io.probekv.bench.payments.FeedReplay;
 import io.probekv.bench.payments.Ledger;
 import io.probekv.client.feed.FeedBatch;
 import io.probekv.client.feed.FeedCommit;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +29,8 @@ final class FeedConsumer {
   private final FeedReplay replay;
   private final int threadCount;
 
-  /** Each element is guarded by its partition. */
-  private final long[] resolvedTimestamps;
+  /** Each partition's resolved timestamp, which is also the monitor of its polls. */
+  private final List<AtomicLong> resolvedTimestamps;
 
   private final CompletableFuture<?> completion;
   private volatile long endTimestamp = Long.MAX_VALUE;
@@ -45,8 +45,8 @@ final class FeedConsumer {
     long startTimestamp = partitions.get(0).readTimestamp();
     replay = new FeedReplay(accounts, ledger, initialBalances, startTimestamp, partitions.size());
     threadCount = Math.max(MIN_THREAD_COUNT, partitions.size());
-    resolvedTimestamps = new long[partitions.size()];
-    Arrays.fill(resolvedTimestamps, FeedReplay.BEFORE_FIRST_BATCH);
+    resolvedTimestamps =
+        partitions.stream().map(unused -> new AtomicLong(FeedReplay.BEFORE_FIRST_BATCH)).toList();
     completion =
         CompletableFuture.allOf(
                 IntStream.range(0, threadCount)
@@ -92,16 +92,17 @@ final class FeedConsumer {
   }
 
   private void consumePartition(int index) {
+    AtomicLong resolvedTimestamp = resolvedTimestamps.get(index);
     while (!hasFailed) {
       long afterTimestamp;
       FeedBatch batch;
-      synchronized (partitions.get(index)) {
-        afterTimestamp = resolvedTimestamps[index];
+      synchronized (resolvedTimestamp) {
+        afterTimestamp = resolvedTimestamp.get();
         if (afterTimestamp >= endTimestamp) {
           return;
         }
         batch = partitions.get(index).pollBatch();
-        resolvedTimestamps[index] = Math.max(afterTimestamp, batch.getResolvedTimestamp());
+        resolvedTimestamp.set(Math.max(afterTimestamp, batch.getResolvedTimestamp()));
       }
       checkBatch(index, afterTimestamp, batch);
     }

@@ -63,7 +63,9 @@ public final class StandbyCommand {
                 .start(String.join(",", addresses), new SecureRandom().nextLong() | 1)
                 .thenCompose(
                     status ->
-                        skipsWait ? CompletableFuture.completedFuture(status) : admin.awaitCatchUp()));
+                        skipsWait
+                            ? CompletableFuture.completedFuture(status)
+                            : admin.awaitCatchUp()));
   }
 
   @Command(name = "status", description = "Show a standby's state and lag.")

@@ -1,6 +1,5 @@
 package io.probekv.client.internal;
 
-import java.util.Objects;
 import io.probekv.client.AsyncTransaction;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.TransactionOptions;
@@ -14,6 +13,7 @@ import io.probekv.protocol.control.WriteMode;
 import io.probekv.transport.ClientThreads;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;

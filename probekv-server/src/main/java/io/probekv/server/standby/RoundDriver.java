@@ -24,7 +24,6 @@ final class RoundDriver extends StandbyWorker {
   /** A round costs this thread two requests for each shard, and delays reads while it lasts. */
   private static final long ROUND_INTERVAL_MICROS_PER_SHARD = 100;
 
-
   private static final long POLL_INTERVAL_MICROS = 20_000;
   private static final long MIN_VOTE_TIMEOUT_MICROS = 500_000;
 
@@ -70,9 +69,7 @@ final class RoundDriver extends StandbyWorker {
     return next != null
         ? sendToFirst(new StandbyRequest.Sync(next))
         : CompletableFuture.completedFuture(
-            Math.max(
-                POLL_INTERVAL_MICROS,
-                computeNextRoundMicros() - transport.getNowMicros()));
+            Math.max(POLL_INTERVAL_MICROS, computeNextRoundMicros() - transport.getNowMicros()));
   }
 
   private long computeNextRoundMicros() {

@@ -1,13 +1,13 @@
 package io.probekv.server.standby;
 
 import io.probekv.client.ProbeKvClient;
-import io.probekv.protocol.SnapshotInfo;
 import io.probekv.client.ScanPage;
 import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.SlotCursor;
+import io.probekv.protocol.SnapshotInfo;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteList;
 import io.probekv.protocol.control.ShardResult;
@@ -106,8 +106,7 @@ final class SnapshotCopier {
     TransactionOptions options =
         TransactionOptions.READ_ONLY
             .withLabel("standby")
-            .withSnapshot(name,
-                control.getPlan().snapshotTimestamp());
+            .withSnapshot(name, control.getPlan().snapshotTimestamp());
     return worker.callSource(
         client ->
             client
