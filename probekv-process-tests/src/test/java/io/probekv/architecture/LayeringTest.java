@@ -41,7 +41,7 @@ final class LayeringTest {
           Map.entry("stripe", Set.of("collection", "runtime", "storage")),
           Map.entry("legacy", Set.of("expiry", "replication", "shard", "storage")),
           Map.entry("lock", Set.of("collection", "runtime")),
-          Map.entry("deadlock", Set.of("flow", "lock", "runtime")),
+          Map.entry("deadlock", Set.of("collection", "flow", "lock", "runtime")),
           Map.entry("replication", Set.of("flow", "runtime", "storage")),
           Map.entry("placement", Set.of("replication", "runtime", "storage")),
           Map.entry("loss", Set.of("placement", "replication", "runtime")),

@@ -11,6 +11,9 @@ public final class Decimals {
   /** What {@link #tryParseLong} returns for text that is not canonical, and for this number. */
   public static final long NOT_PARSED = Long.MIN_VALUE;
 
+  /** No text of this length overflows. */
+  private static final int MAX_SAFE_LENGTH = 18;
+
   private static final byte[] MIN_VALUE_TEXT = formatLong(Long.MIN_VALUE);
 
   private Decimals() {}
@@ -65,7 +68,9 @@ public final class Decimals {
     long negated = 0;
     for (int i = start; i < length; i++) {
       int digit = buffer[offset + i] - '0';
-      if (digit < 0 || digit > 9 || negated < (Long.MIN_VALUE + digit) / 10) {
+      if (digit < 0
+          || digit > 9
+          || (i >= MAX_SAFE_LENGTH && negated < (Long.MIN_VALUE + digit) / 10)) {
         return NOT_PARSED;
       }
       negated = negated * 10 - digit;

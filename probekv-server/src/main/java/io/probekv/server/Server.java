@@ -285,11 +285,7 @@ public final class Server {
             loop.attachReceiver(respPipelines.get(loop.getLoopIndex()).attachNode(node));
             loop.attachClusterVersion(node::getClusterVersion);
             respPipelines.get(loop.getLoopIndex()).attachFeed(feedReads);
-            loop.attachPrefetcher(
-                items -> {
-                  node.getShardHost().prefetchMessages(items);
-                  node.getCoordinator().prefetchMessages(items);
-                });
+            loop.attachPrefetcher(node::prefetchMessages);
             node.start();
             standbyAgent.watchShards(loop, node.getShardHost());
             if (loop.getLoopIndex() == 0) {

@@ -2,7 +2,6 @@ package io.probekv.core.collection;
 
 import io.probekv.protocol.Key;
 import io.probekv.protocol.KeyView;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
 import java.util.AbstractMap;
 import java.util.Map;
@@ -14,15 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Bloom filter that fits the CPU's cache answers most lookups of absent keys.
  */
 public final class FilteredKeyMap<V> extends AbstractMap<Key, V> {
-  private static final int KEYS_PER_WORD = 4;
-  private static final int BIT_INDEX_WIDTH = 6;
 
   private final Map<Key, V> entries =
       new Object2ObjectLinkedOpenCustomHashMap<>(KeyStrategy.INSTANCE);
-  private long[] words = new long[1];
-
-  /** The keys in the filter, which keeps removed ones until it is rebuilt. */
-  private int filterKeyCount;
+  private final HashFilter filter = new HashFilter();
 
   /** Like {@link #get}, for a key that may be part of a buffer. */
   public @Nullable V findValue(KeyView key) {
@@ -47,13 +41,8 @@ public final class FilteredKeyMap<V> extends AbstractMap<Key, V> {
   @Override
   public @Nullable V put(Key key, V value) {
     V previous = entries.put(key, value);
-    if (previous == null && filterKeyCount >= KEYS_PER_WORD * words.length) {
-      // The filter is then at most half full.
-      words = new long[HashCommon.nextPowerOfTwo(2 * entries.size() / KEYS_PER_WORD + 1)];
-      filterKeyCount = 0;
-      entries.keySet().forEach(this::addToFilter);
-    } else if (previous == null) {
-      addToFilter(key);
+    if (previous == null && !filter.tryAddHash(key.hashCode())) {
+      filter.rebuild(entries.keySet().stream().mapToInt(Key::hashCode).toArray());
     }
     return previous;
   }
@@ -68,27 +57,12 @@ public final class FilteredKeyMap<V> extends AbstractMap<Key, V> {
     return entries.entrySet();
   }
 
-  private void addToFilter(Key key) {
-    words[getWordIndex(key.hashCode())] |= getMask(key.hashCode());
-    filterKeyCount++;
-  }
-
   private boolean mayContain(Object key) {
     return mayContainHash(((KeyView) key).getKeyHash());
   }
 
   /** Returns false only if no key has {@code hash}. */
   public boolean mayContainHash(int hash) {
-    return (getMask(hash) & ~words[getWordIndex(hash)]) == 0;
-  }
-
-  private int getWordIndex(int hash) {
-    return HashCommon.mix(hash) & (words.length - 1);
-  }
-
-  private static long getMask(int hash) {
-    return (1L << hash)
-        | (1L << (hash >>> BIT_INDEX_WIDTH))
-        | (1L << (hash >>> (2 * BIT_INDEX_WIDTH)));
+    return filter.mayContainHash(hash);
   }
 }

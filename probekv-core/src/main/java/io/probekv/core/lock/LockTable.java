@@ -43,8 +43,10 @@ public final class LockTable<O extends LockOwner> {
   /** How long the head of a queue is blocked before compatible requests may pass it. */
   public static final long CONVOY_DELAY_MS = 25;
 
+  private static final int MAX_PREFETCHED_HOLDS = 8;
+
   private final GrantScheduler scheduler;
-  final LockIndex locks;
+  private final LockIndex locks;
   private final IntentTable intents;
   private final long epoch;
 
@@ -145,6 +147,20 @@ public final class LockTable<O extends LockOwner> {
    */
   public int prefetchKey(int keyHash) {
     return locks.prefetchCell(keyHash);
+  }
+
+  /**
+   * Loads the newest holds of {@code owner} and their locks likewise, and their keys if {@code
+   * loadsKeys}.
+   */
+  public static int prefetchHolds(LockOwner owner, boolean loadsKeys) {
+    int sum = 0;
+    Hold hold = owner.firstHold;
+    for (int i = 0; hold != null && i < MAX_PREFETCHED_HOLDS; i++, hold = hold.nextOfOwner) {
+      sum +=
+          hold.lock.getHoldCount() + (loadsKeys ? hold.lock.key.getKeyLength() : hold.lock.keyHash);
+    }
+    return sum;
   }
 
   /** Cancels the waits of {@code owner} and releases its locks. */

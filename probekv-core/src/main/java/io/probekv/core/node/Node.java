@@ -244,13 +244,19 @@ public final class Node {
   public void handleMessage(int from, PeerMessage message) {
     placement.recordSender(from);
     loop.getPeerMonitor().recordMessage(from);
-    if (message instanceof ShardMessage toShard) {
-      if (!clock.isSet()) {
-        clock.deferDelivery(
-            Costs.estimateMessage(toShard), () -> shardHost.handleMessage(from, toShard));
-      } else {
-        shardHost.handleMessage(from, toShard);
-      }
+    // See PeerMessage.isTransactionStep for why these five come first.
+    if (message instanceof ShardMessage.Prepare prepare) {
+      handleShardMessage(from, prepare);
+    } else if (message instanceof CoordinatorMessage.Voted voted) {
+      coordinator.handleMessage(from, voted);
+    } else if (message instanceof ShardMessage.Acquire acquire) {
+      handleShardMessage(from, acquire);
+    } else if (message instanceof CoordinatorMessage.Granted granted) {
+      coordinator.handleMessage(from, granted);
+    } else if (message instanceof ShardMessage.Decide decide) {
+      handleShardMessage(from, decide);
+    } else if (message instanceof ShardMessage toShard) {
+      handleShardMessage(from, toShard);
     } else if (message instanceof CoordinatorMessage toCoordinator) {
       coordinator.handleMessage(from, toCoordinator);
     } else if (message instanceof RaftMessage toReplica) {
@@ -268,6 +274,21 @@ public final class Node {
     } else {
       placement.handleMessage(from, (PlacementMessage) message);
     }
+  }
+
+  private void handleShardMessage(int from, ShardMessage message) {
+    if (clock.isSet()) {
+      shardHost.handleMessage(from, message);
+    } else {
+      clock.deferDelivery(
+          Costs.estimateMessage(message), () -> shardHost.handleMessage(from, message));
+    }
+  }
+
+  /** Loads what the messages among {@code items} will access into the CPU's cache. */
+  public void prefetchMessages(List<?> items) {
+    shardHost.prefetchMessages(items);
+    coordinator.prefetchMessages(items);
   }
 
   /**

@@ -199,7 +199,7 @@ public final class Shard implements StateMachine {
     List<ShardCommand> commands =
         proposal == null ? decodeCommands(command) : proposal.getCommands();
     if (leader != null) {
-      prefetcher.prefetchProposal(this, commands);
+      prefetcher.prefetchProposal(leader, state, commands);
     }
     for (int i = 0; i < commands.size(); i++) {
       if (commands.get(i) instanceof ShardCommand.Split split) {

@@ -1,14 +1,20 @@
 package io.probekv.core.shard;
 
+import io.probekv.core.lock.LockTable;
 import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.KeyPrefetcher;
 import io.probekv.core.shard.locking.TransactionPrefetcher;
 import io.probekv.core.shard.state.CommandPrefetcher;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
+import io.probekv.core.storage.Store;
+import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.WriteCursor;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.peer.ShardMessage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * transaction's state leaves the cache between two of its steps.
  */
 final class ShardPrefetcher {
-  private final KeyLoader keyLoader;
+  private final Store store;
+  private final KeyPrefetcher keys;
   private final IntFunction<@Nullable Shard> findShard;
 
   /** Keeps the compiler from dropping the loads. */
@@ -27,62 +34,53 @@ final class ShardPrefetcher {
   private int touchedSum;
 
   ShardPrefetcher(KeyLoader keyLoader, IntFunction<@Nullable Shard> findShard) {
-    this.keyLoader = keyLoader;
+    store = keyLoader.getStore();
+    keys = keyLoader.getPrefetcher();
     this.findShard = findShard;
   }
 
   /** Ignores the {@code items} that are no frequent messages to shards. */
   void prefetchMessages(List<?> items) {
-    KeyPrefetcher keys = keyLoader.createPrefetcher();
-    TransactionPrefetcher transactions = new TransactionPrefetcher(items.size());
-    CommandPrefetcher prepares = new CommandPrefetcher(items.size());
+    MessageBatch batch = null;
     for (int i = 0; i < items.size(); i++) {
       Object item = items.get(i);
-      if (item instanceof ShardMessage.Acquire acquire) {
-        keys.addKeys(acquire.keys());
-        addTransaction(transactions, findShard.apply(acquire.shardId()), acquire.txnId());
-      } else if (item instanceof ShardMessage.Prepare prepare) {
-        keys.addRequestedWrites(prepare.writes());
-        addTransaction(transactions, findShard.apply(prepare.shardId()), prepare.txnId());
-      } else if (item instanceof ShardMessage.Decide decide) {
-        Shard shard = findShard.apply(decide.shardId());
-        addTransaction(transactions, shard, decide.txnId());
-        if (shard != null) {
-          prepares.addOutcome(shard.getState(), decide.txnId());
-        }
-      } else if (item instanceof ShardMessage.ReadSnapshot read) {
-        keys.addKeys(read.keys());
+      if (item instanceof ShardMessage.Acquire
+          || item instanceof ShardMessage.Prepare
+          || item instanceof ShardMessage.Decide
+          || item instanceof ShardMessage.ReadSnapshot) {
+        batch = batch == null ? new MessageBatch(items.size() - i) : batch;
+        batch.addMessage(item);
       }
     }
-    touchedSum =
-        transactions.prefetchTransactions() + prepares.prefetchPrepares(keys) + keys.prefetchKeys();
+    if (batch != null) {
+      touchedSum = batch.prefetchMessages();
+    }
   }
 
-  /** {@code commands} are those of an entry that the leader {@code shard} has proposed. */
-  void prefetchProposal(Shard shard, List<ShardCommand> commands) {
+  /** {@code commands} are those of an entry that {@code leader} has proposed. */
+  void prefetchProposal(ShardLeader leader, ShardState state, List<ShardCommand> commands) {
     int sum = 0;
-    // Unlike the next pass, this one has no branch on what it loads.
+    // This pass is shorter than the next one, so more of its misses overlap.
     for (int i = 0; i < commands.size(); i++) {
-      sum += commands.get(i).getClass() == ShardCommand.Prepare.class ? 1 : 0;
+      sum +=
+          commands.get(i) instanceof ShardCommand.Prepare prepare
+              ? prepare.participants().length
+              : 0;
     }
     TransactionPrefetcher transactions = new TransactionPrefetcher(commands.size());
     CommandPrefetcher prepares = new CommandPrefetcher(commands.size());
     for (int i = 0; i < commands.size(); i++) {
       if (commands.get(i) instanceof ShardCommand.Prepare prepare) {
-        addTransaction(transactions, shard, prepare.txnId());
+        transactions.addTransaction(leader.getLocks(), prepare.txnId());
         if (prepare.isCommit()) {
           prepares.addPrepare(prepare);
         }
       } else if (commands.get(i) instanceof ShardCommand.Outcome outcome) {
-        prepares.addOutcome(shard.getState(), outcome.txnId());
+        prepares.addOutcome(state, outcome.txnId());
       }
     }
-    KeyPrefetcher keys = keyLoader.createPrefetcher();
-    touchedSum =
-        sum
-            + transactions.prefetchTransactions()
-            + prepares.prefetchPrepares(keys)
-            + keys.prefetchKeys();
+    sum += transactions.prefetchTransactions() + prepares.prefetchPrepares(keys);
+    touchedSum = sum + prefetchLocks(leader, 0, keys.getKeyCount()) + keys.prefetchKeys();
   }
 
   /**
@@ -97,16 +95,100 @@ final class ShardPrefetcher {
         prepares.addOutcome(state, outcome.txnId());
       }
     }
-    KeyPrefetcher keys = keyLoader.createPrefetcher();
     touchedSum = prepares.prefetchPrepares(keys) + keys.prefetchKeys();
     return prepares.findUncachedCounters(state.getData());
   }
 
-  private static void addTransaction(
-      TransactionPrefetcher transactions, @Nullable Shard shard, TxnId txnId) {
-    ShardLeader leader = shard == null ? null : shard.getLeader();
-    if (leader != null) {
-      transactions.addTransaction(leader.getLocks(), txnId);
+  /** Loads where the lock table looks for a range of the batch's keys. */
+  private int prefetchLocks(ShardLeader leader, int startIndex, int endIndex) {
+    LockTable<?> table = leader.getLocks().getTable();
+    int sum = 0;
+    for (int i = startIndex; i < endIndex; i++) {
+      sum += table.prefetchKey(keys.getKeyHash(i));
+    }
+    return sum;
+  }
+
+  private final class MessageBatch {
+    private final TransactionPrefetcher transactions;
+    private final CommandPrefetcher prepares;
+
+    /** Each call's keys or writes, in the order in which {@link #keys} has them. */
+    private final Object[] keyLists;
+
+    private int callCount;
+    private @Nullable ShardLeader decidingLeader;
+    private int sum;
+
+    MessageBatch(int maxCount) {
+      transactions = new TransactionPrefetcher(maxCount);
+      prepares = new CommandPrefetcher(maxCount);
+      keyLists = new Object[maxCount];
+    }
+
+    void addMessage(Object message) {
+      int startIndex = keys.getKeyCount();
+      if (message instanceof ShardMessage.Acquire acquire) {
+        keyLists[callCount++] = acquire.keys();
+        keys.addKeys(acquire.keys());
+        addTransaction(acquire.shardId(), acquire.txnId(), startIndex);
+      } else if (message instanceof ShardMessage.Prepare prepare) {
+        keyLists[callCount++] = prepare.writes();
+        keys.addWrites(prepare.writes());
+        addTransaction(prepare.shardId(), prepare.txnId(), startIndex);
+      } else if (message instanceof ShardMessage.Decide decide) {
+        Shard shard = addTransaction(decide.shardId(), decide.txnId(), startIndex);
+        if (shard != null) {
+          decidingLeader = shard.getLeader();
+          prepares.addOutcome(shard.getState(), decide.txnId());
+        }
+      } else if (message instanceof ShardMessage.ReadSnapshot read) {
+        keyLists[callCount++] = read.keys();
+        keys.addKeys(read.keys());
+      }
+    }
+
+    int prefetchMessages() {
+      int requestedCount = keys.getKeyCount();
+      sum += transactions.prefetchTransactions() + prepares.prefetchPrepares(keys);
+      if (decidingLeader != null) {
+        // A loop that leads many shards has too few decisions for any of them to gain.
+        sum += prefetchLocks(decidingLeader, requestedCount, keys.getKeyCount());
+      }
+      sum += keys.prefetchKeys();
+      prefetchFilter(requestedCount);
+      return sum;
+    }
+
+    private @Nullable Shard addTransaction(int shardId, TxnId txnId, int firstKeyIndex) {
+      Shard shard = findShard.apply(shardId);
+      ShardLeader leader = shard == null ? null : shard.getLeader();
+      if (leader != null) {
+        transactions.addTransaction(leader.getLocks(), txnId);
+        sum += prefetchLocks(leader, firstKeyIndex, keys.getKeyCount());
+      }
+      return shard;
+    }
+
+    /** The store's filter is asked about each requested key that is not cached. */
+    private void prefetchFilter(int requestedCount) {
+      List<byte[]> storeKeys = new ArrayList<>(callCount);
+      WriteCursor cursor = new WriteCursor();
+      for (int callIndex = 0, keyIndex = 0; callIndex < callCount; callIndex++) {
+        List<?> list = (List<?>) keyLists[callIndex];
+        for (int i = 0, size = list.size(); i < size && keyIndex < requestedCount; i++) {
+          if (keys.isAbsent(keyIndex++)) {
+            storeKeys.add(
+                StoreKeys.encodeDataKey(
+                    list instanceof WriteList writes
+                        ? cursor.moveTo(writes, i)
+                        : (Key) list.get(i)));
+          }
+        }
+      }
+      if (storeKeys.size() > 1) {
+        store.prefetchKeys(storeKeys);
+      }
     }
   }
 }

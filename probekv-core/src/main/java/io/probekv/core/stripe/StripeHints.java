@@ -1,5 +1,6 @@
 package io.probekv.core.stripe;
 
+import io.probekv.core.collection.HashFilter;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.protocol.Key;
@@ -60,6 +61,8 @@ public final class StripeHints {
   /** Of two keys with one hash, only the later has a hint. */
   private final Int2ObjectOpenHashMap<Hint> hintsByKeyHash = new Int2ObjectOpenHashMap<>();
 
+  private final HashFilter filter = new HashFilter();
+
   // For the commit that is being routed: the slots of its first shards, which take part anyway.
   private final int[] candidateFirstSlots = new int[MAX_CANDIDATE_SHARDS];
   private final int[] candidateEndSlots = new int[MAX_CANDIDATE_SHARDS];
@@ -100,6 +103,9 @@ public final class StripeHints {
       if (hint == null) {
         hint = new Hint(message.key());
         hintsByKeyHash.put(message.key().getKeyHash(), hint);
+        if (!filter.tryAddHash(message.key().getKeyHash())) {
+          filter.rebuild(hintsByKeyHash.keySet().toIntArray());
+        }
       }
       long leaseMs = computeLeaseMs(router.getClusterMap());
       hint.stripeCount = message.stripeCount();
@@ -118,14 +124,15 @@ public final class StripeHints {
 
   /** Returns false if no key with {@code keyHash} {@link #hasHint has a hint}. */
   public boolean mayHaveHint(int keyHash) {
-    return hintsByKeyHash.containsKey(keyHash);
+    return filter.mayContainHash(keyHash);
   }
 
   /** Loads the hints for {@code writes} into the CPU's cache, and returns a meaningless sum. */
   public int prefetchHints(WriteList writes) {
     int sum = 0;
     for (int i = 0; i < Math.min(writes.size(), MAX_PREFETCHED_WRITES); i++) {
-      Hint hint = writes.locksAsAdd(i) ? hintsByKeyHash.get(writes.getKeyHash(i)) : null;
+      int hash = writes.getKeyHash(i);
+      Hint hint = mayHaveHint(hash) ? hintsByKeyHash.get(hash) : null;
       sum += hint == null ? 0 : hint.key.getKeyLength();
     }
     return sum;
@@ -165,7 +172,7 @@ public final class StripeHints {
   }
 
   private @Nullable Hint findHint(KeyView key) {
-    Hint hint = hintsByKeyHash.isEmpty() ? null : hintsByKeyHash.get(key.getKeyHash());
+    Hint hint = mayHaveHint(key.getKeyHash()) ? hintsByKeyHash.get(key.getKeyHash()) : null;
     return hint != null && hint.key.hasSameKey(key) ? hint : null;
   }
 

@@ -154,18 +154,17 @@ public final class Coordinator {
             "server " + context.loop().getServerId() + " " + description));
   }
 
-  /** Loads what the responses among {@code items} will access into the CPU's cache. */
+  /** Loads what the votes among {@code items} will access into the CPU's cache. */
   public void prefetchMessages(List<?> items) {
-    TransactionPrefetcher prefetcher = new TransactionPrefetcher(items.size());
+    TransactionPrefetcher prefetcher = null;
     for (int i = 0; i < items.size(); i++) {
-
+      // Most grants follow their requests within one turn.
       if (items.get(i) instanceof CoordinatorMessage.Voted voted) {
+        prefetcher = prefetcher == null ? new TransactionPrefetcher(items.size() - i) : prefetcher;
         prefetcher.addTransaction(table.findTransaction(voted.txnId()));
-      } else if (items.get(i) instanceof CoordinatorMessage.Granted granted) {
-        prefetcher.addTransaction(table.findTransaction(granted.txnId()));
       }
     }
-    touchedSum = prefetcher.prefetchTransactions();
+    touchedSum = prefetcher == null ? 0 : prefetcher.prefetchTransactions();
   }
 
   public void handleMessage(int senderId, CoordinatorMessage message) {

@@ -2,6 +2,7 @@ package io.probekv.server.resp;
 
 import io.netty.channel.ChannelPipeline;
 import io.probekv.core.node.Node;
+import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.TokenMessage;
 import io.probekv.resp.StartGate;
 import io.probekv.resp.attempt.SessionAccess;
@@ -48,7 +49,7 @@ public final class RespPipeline {
     service.setRouter(node.getRouter());
     startGate.scheduleOpening(context.getLoop());
     return (senderId, message) -> {
-      if (message instanceof TokenMessage tokenMessage) {
+      if (!PeerMessage.isTransactionStep(message) && message instanceof TokenMessage tokenMessage) {
         service.getTokenRouter().handleMessage(senderId, tokenMessage);
       } else {
         node.handleMessage(senderId, message);

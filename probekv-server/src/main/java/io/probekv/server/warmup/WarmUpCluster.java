@@ -111,11 +111,7 @@ final class WarmUpCluster {
                 true,
                 newMap -> {}));
     loop.attachReceiver(node::handleMessage);
-    loop.attachPrefetcher(
-        items -> {
-          node.getShardHost().prefetchMessages(items);
-          node.getCoordinator().prefetchMessages(items);
-        });
+    loop.attachPrefetcher(node::prefetchMessages);
     node.getReplicaHost().disableElectionLog();
     node.start();
     new WarmUpClient(loop, node.getCoordinator(), onCommitted).startTransactions();

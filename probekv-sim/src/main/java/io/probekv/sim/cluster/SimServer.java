@@ -242,8 +242,7 @@ public final class SimServer {
       loop.submitTask(node::start);
       loop.setMessageHandler(
           (senderId, message) -> {
-            node.getShardHost().prefetchMessages(List.of(message));
-            node.getCoordinator().prefetchMessages(List.of(message));
+            node.prefetchMessages(List.of(message));
             node.handleMessage(senderId, message);
           });
     }

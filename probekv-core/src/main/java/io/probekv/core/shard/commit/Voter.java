@@ -313,7 +313,7 @@ public final class Voter {
         new CoordinatorMessage.Voted(
             call.txnId(),
             call.waitId(),
-            vote.equals(WITHDRAWN) ? REPEATED_WITHDRAWAL : vote,
+            WITHDRAWN.equals(vote) ? REPEATED_WITHDRAWAL : vote,
             blocksOthers,
             context.loop.getQueueingDelayMicros()));
   }

@@ -19,12 +19,16 @@ final class EntryRings {
   /** Small entries, and large ones that were used again. */
   final SegmentRing resident;
 
+  /** Selects the ring of an address without a branch, which would be mispredicted. */
+  private final SegmentRing[] ringsBySign;
+
   /** The size of the replaced entries in {@link #resident}. */
   long residentGarbageBytes;
 
   EntryRings(SegmentPool pool) {
     journal = new SegmentRing(pool);
     resident = new SegmentRing(pool);
+    ringsBySign = new SegmentRing[] {journal, resident};
   }
 
   static boolean isResident(int address) {
@@ -45,15 +49,15 @@ final class EntryRings {
   }
 
   TableEntry moveEntry(TableEntry entry, int address) {
-    return entry.moveTo(getRing(isResident(address)), getLowBits(address));
+    return entry.moveTo(ringsBySign[address >>> 31], getLowBits(address));
   }
 
   /** Loads the key of an entry into the CPU's cache. Most resident entries have one line. */
   int touchEntry(int address) {
-    SegmentRing ring = getRing(isResident(address));
+    SegmentRing ring = ringsBySign[address >>> 31];
     byte[] segment = ring.getSegment(getLowBits(address));
     int offset = ring.getOffset(getLowBits(address));
-    int lastOffset = offset + (isResident(address) ? 0 : TableEntry.LINE_BYTES);
+    int lastOffset = offset + (~address >>> 31) * TableEntry.LINE_BYTES;
     return segment[offset] + segment[Math.min(lastOffset, segment.length - 1)];
   }
 

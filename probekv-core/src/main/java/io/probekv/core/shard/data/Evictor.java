@@ -29,6 +29,10 @@ final class Evictor {
   /** A lower bound of {@link #computeEvictionLimit}, which never decreases. */
   private long knownEvictionLimit;
 
+  // The records of the current step, and the hashes of those that the index has.
+  private final long[] stepPositions;
+  private final int[] stepHashes;
+
   private long lastDroppedWritePosition;
   private long copyBudgetBytes;
 
@@ -43,6 +47,8 @@ final class Evictor {
     this.limitBytes = limitBytes;
     stepBytes = (int) Math.min(MAX_STEP_BYTES, limitBytes / 32);
     copyBudgetBytes = getMaxCopyBudgetBytes();
+    stepPositions = new long[stepBytes / TableEntry.LINE_BYTES + 1];
+    stepHashes = new int[stepPositions.length];
   }
 
   void addEvictionLimit(LongSupplier limit) {
@@ -115,26 +121,32 @@ final class Evictor {
     SegmentRing ring = rings.getRing(isResident);
     TableEntry entry = new TableEntry();
     long end = Math.min(Math.min(evictionLimit, ring.getTail()), ring.getHead() + stepBytes + 1);
-    // The misses within each of these two passes overlap.
-    touchedSum += ring.touchRange(ring.getHead(), end);
+    int sum = ring.touchRange(ring.getHead(), end);
+    int recordCount = 0;
+    int indexedCount = 0;
     for (long position = ring.getHead(); position < end; ) {
-      if (entry.moveTo(ring, position).getCredit() != TableEntry.UNINDEXED) {
-        touchedSum += index.peekId(entry.getKeyHash());
-      }
+      stepPositions[recordCount++] = position;
+      stepHashes[indexedCount] = entry.moveTo(ring, position).getKeyHash();
+      indexedCount += entry.getCredit() == TableEntry.UNINDEXED ? 0 : 1;
       position = ring.getNextRecord(position, entry.getSizeBytes());
     }
-    long position = ring.getHead();
-    while (position < end) {
-      int sizeBytes = entry.moveTo(ring, position).getSizeBytes();
+    // This pass is short and has no branch, so its misses overlap.
+    for (int i = 0; i < indexedCount; i++) {
+      sum += index.peekId(stepHashes[i]);
+    }
+    touchedSum = sum;
+    int sizeBytes = 0;
+    for (int i = 0; i < recordCount; i++) {
+      sizeBytes = entry.moveTo(ring, stepPositions[i]).getSizeBytes();
       copyBudgetBytes = Math.min(getMaxCopyBudgetBytes(), copyBudgetBytes + sizeBytes / 4 * 3L);
       if (entry.getCredit() != TableEntry.UNINDEXED) {
-        evictEntry(entry, EntryRings.toAddress(isResident, position), sizeBytes);
+        evictEntry(entry, EntryRings.toAddress(isResident, stepPositions[i]), sizeBytes);
       } else if (isResident) {
         rings.residentGarbageBytes -= sizeBytes;
       }
-      position = ring.getNextRecord(position, sizeBytes);
     }
-    ring.advanceHead(position);
+    // The entries that were kept may have moved the tail, and with it what follows the last one.
+    ring.advanceHead(ring.getNextRecord(stepPositions[recordCount - 1], sizeBytes));
   }
 
   private void evictEntry(TableEntry entry, int address, int sizeBytes) {
@@ -143,8 +155,7 @@ final class Evictor {
     if (entry.getCredit() > 0 && copyBudgetBytes > 0) {
       copyBudgetBytes -= sizeBytes;
       long position = rings.resident.appendRecord(sizeBytes);
-      entry.copyTo(rings.resident, position, sizeBytes);
-      entry.moveTo(rings.resident, position).setCredit(entry.getCredit() - 1);
+      entry.copyTo(rings.resident, position, sizeBytes, entry.getCredit() - 1);
       index.setId(cell, EntryRings.toAddress(true, position));
     } else if (EntryRings.isResident(address)
         && entry.isWritten()

@@ -100,8 +100,8 @@ public final class KeyLoader {
     return store;
   }
 
-  public KeyPrefetcher createPrefetcher() {
-    return cache.createPrefetcher(store);
+  public KeyPrefetcher getPrefetcher() {
+    return cache.getPrefetcher();
   }
 
   ValueTable getCache() {

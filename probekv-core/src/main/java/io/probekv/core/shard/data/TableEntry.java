@@ -64,8 +64,12 @@ final class TableEntry implements ValueView {
     System.arraycopy(key.getKeyBuffer(), key.getKeyOffset(), bytes, offset + KEY, keyLength);
   }
 
-  void copyTo(SegmentRing ring, long position, int sizeBytes) {
-    System.arraycopy(bytes, offset, ring.getSegment(position), ring.getOffset(position), sizeBytes);
+  /** Copies the entry to {@code position}, and gives the copy {@code credit}. */
+  void copyTo(SegmentRing ring, long position, int sizeBytes, int credit) {
+    byte[] segment = ring.getSegment(position);
+    int targetOffset = ring.getOffset(position);
+    System.arraycopy(bytes, offset, segment, targetOffset, sizeBytes);
+    segment[targetOffset + CREDIT] = (byte) credit;
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.probekv.core.shard.data;
 
 import io.probekv.core.collection.HashIndex;
-import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.KeyView;
@@ -53,7 +52,7 @@ public final class ValueTable {
   private final HashIndex index;
   private final UndoLog undoLog;
   private final Evictor evictor;
-  private final int[] prefetchedItems = new int[KeyPrefetcher.MAX_KEY_COUNT];
+  private final KeyPrefetcher prefetcher;
   private final TableEntry entry = new TableEntry();
   private final TableEntry copy = new TableEntry();
   private final NewValue newValue = new NewValue();
@@ -75,6 +74,7 @@ public final class ValueTable {
     evictor =
         new Evictor(
             rings, index, undoLog, capacityBytes - Math.min(unusedBytes, capacityBytes / 3));
+    prefetcher = new KeyPrefetcher(index, rings);
   }
 
   /** Returns the size of the arrays, which exceeds the capacity only if eviction is blocked. */
@@ -86,8 +86,8 @@ public final class ValueTable {
     return undoLog;
   }
 
-  KeyPrefetcher createPrefetcher(Store store) {
-    return new KeyPrefetcher(index, rings, store, prefetchedItems);
+  KeyPrefetcher getPrefetcher() {
+    return prefetcher;
   }
 
   NewValue getNewValue() {
@@ -200,7 +200,7 @@ public final class ValueTable {
       boolean isResident = isSmall(entry.getFieldBytes(), sizeBytes);
       SegmentRing ring = rings.getRing(isResident);
       long position = ring.appendRecord(sizeBytes);
-      entry.copyTo(ring, position, sizeBytes);
+      entry.copyTo(ring, position, sizeBytes, entry.getCredit());
       retireEntry();
       entry.moveTo(ring, position).clearWritten();
       index.setId(cell, EntryRings.toAddress(isResident, position));
@@ -274,8 +274,7 @@ public final class ValueTable {
       dirty.addEntry(position, sizeBytes);
     }
     if (isResident) {
-      entry.copyTo(journal, entry.getJournalPosition(), sizeBytes);
-      copy.moveTo(journal, entry.getJournalPosition()).setCredit(TableEntry.UNINDEXED);
+      entry.copyTo(journal, entry.getJournalPosition(), sizeBytes, TableEntry.UNINDEXED);
     }
     evictor.makeRoom();
   }

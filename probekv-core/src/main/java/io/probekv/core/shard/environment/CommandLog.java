@@ -27,24 +27,30 @@ public final class CommandLog {
    */
   private static final int MAX_SHARED_ENTRY_BYTES = Limits.MAX_FRAME_BYTES / 2;
 
+  private static final int MAX_INITIAL_COMMAND_COUNT = 256;
   private static final int INITIAL_BUFFER_BYTES = 1 << 10;
   private static final int MAX_RETAINED_BUFFER_BYTES = 256 << 10;
 
   /** Commands in log order, each with the callback that follows its application. */
   public static final class Proposal {
-    private final List<ShardCommand> commands = new ArrayList<>();
-    private final List<Runnable> callbacks = new ArrayList<>();
+    private final List<ShardCommand> commands;
+    private final List<Runnable> callbacks;
     private long index;
     private long proposedAtMicros;
     private int payloadBytes;
     private boolean hasWaitedOneTick;
+
+    private Proposal(int capacity) {
+      commands = new ArrayList<>(capacity);
+      callbacks = new ArrayList<>(capacity);
+    }
 
     public List<ShardCommand> getCommands() {
       return commands;
     }
 
     private Proposal copyRange(int startIndex, int endIndex) {
-      Proposal part = new Proposal();
+      Proposal part = new Proposal(endIndex - startIndex);
       part.commands.addAll(commands.subList(startIndex, endIndex));
       part.callbacks.addAll(callbacks.subList(startIndex, endIndex));
       return part;
@@ -60,7 +66,7 @@ public final class CommandLog {
   private final DelayedProposals delayedProposals;
   private final Supplier<@Nullable ShardCommand> createFirstCommand;
   private final ArrayDeque<Proposal> unapplied = new ArrayDeque<>();
-  private Proposal open = new Proposal();
+  private Proposal open = new Proposal(0);
   private WireWriter output = new WireWriter(INITIAL_BUFFER_BYTES);
   private long lastProposedIndex;
   private boolean flushScheduled;
@@ -130,7 +136,7 @@ public final class CommandLog {
       return;
     }
     Proposal proposal = open;
-    open = new Proposal();
+    open = new Proposal(Math.min(MAX_INITIAL_COMMAND_COUNT, proposal.commands.size() * 3 / 2));
     ShardCommand firstCommand = createFirstCommand.get();
     if (firstCommand != null) {
       proposal.commands.add(0, firstCommand);

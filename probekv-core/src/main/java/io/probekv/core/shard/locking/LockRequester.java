@@ -119,7 +119,11 @@ final class LockRequester {
       } else if (isClientCall && prepare.lockToken() == 0) {
         planner.recordLock(cursor);
       }
-      admission.recordAccess(transaction, cursor, LockMode.EXCLUSIVE, transaction.readsUncommitted);
+      if (prepare.lockToken() != 0) {
+        // Only a transaction that has read here can upgrade, or be known as large.
+        admission.recordAccess(
+            transaction, cursor, LockMode.EXCLUSIVE, transaction.readsUncommitted);
+      }
       boolean hasCondition = !conditionKeys.isEmpty() && conditionKeys.remove(cursor);
       AcquireResult result =
           cursor.locksAsAdd() && !hasCondition

@@ -46,7 +46,10 @@ public final class CommandPrefetcher {
       sum += prepares[i].participants().length + prepares[i].writes().size();
     }
     for (int i = 0; i < prepareCount; i++) {
-      keys.addPreparedWrites(prepares[i].writes());
+      sum += prepares[i].writes().prefetchBytes();
+    }
+    for (int i = 0; i < prepareCount; i++) {
+      keys.addWrites(prepares[i].writes());
     }
     return sum;
   }

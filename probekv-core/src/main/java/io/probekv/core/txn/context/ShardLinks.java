@@ -58,6 +58,10 @@ public final class ShardLinks {
     private long answeredMs = NEVER;
     private long diskFullUntilMs;
     private int reporterId;
+
+    /** That of {@link #reporterId}. */
+    private DelayReport report = new DelayReport();
+
     private long newLeaderUntilMs;
 
     private Link(int shardId) {
@@ -82,13 +86,15 @@ public final class ShardLinks {
 
     /** The longer the queueing delays, the later a missing answer counts as a failure. */
     public void recordCall() {
-      health.recordRequest(getTimeoutExtensionMs(), runningMs);
+      if (!health.hasUnansweredRequest()) {
+        health.recordRequest(getTimeoutExtensionMs(), runningMs);
+      }
     }
 
     /** Returns how much this server's or the leader's queueing may delay an answer. */
     long getTimeoutExtensionMs() {
-      DelayReport report = reportsByServer.get(router.getLeader(shardId));
-      long reportedMicros = report == null || runningMs >= report.expiryMs ? 0 : report.delayMicros;
+      DelayReport latest = reportsByServer.get(router.getLeader(shardId));
+      long reportedMicros = latest == null || runningMs >= latest.expiryMs ? 0 : latest.delayMicros;
       return Math.max(loop.getTimeoutExtensionMs(), Loop.computeTimeoutExtensionMs(reportedMicros));
     }
 
@@ -113,11 +119,11 @@ public final class ShardLinks {
 
     /** Takes the queueing delay of the shard's loop on {@code serverId}. */
     public void recordDelay(int serverId, long reportedMicros) {
-      if (reporterId != serverId && reporterId != 0) {
-        newLeaderUntilMs = runningMs + settings.maxBurstMs();
+      if (reporterId != serverId) {
+        newLeaderUntilMs = reporterId == 0 ? 0 : runningMs + settings.maxBurstMs();
+        reporterId = serverId;
+        report = reportsByServer.computeIfAbsent(serverId, unused -> new DelayReport());
       }
-      reporterId = serverId;
-      DelayReport report = reportsByServer.computeIfAbsent(serverId, unused -> new DelayReport());
       report.delayMicros = reportedMicros;
       report.expiryMs = runningMs + DELAY_REPORT_LIFETIME_MS;
       prepareLimit.recordDelay(reportedMicros, runningMs);
