@@ -33,7 +33,7 @@ public final class FeedCommand implements Callable<Integer> {
 
   @Option(
       names = "--end-leases",
-      description = "With --retention: stop keeping commits for running and interrupted backups.")
+      description = "With --retention: stop keeping commits for backups and standbys.")
   boolean endsLeases;
 
   @Option(names = "--json", description = "Print one line of JSON.")

@@ -54,6 +54,11 @@ public final class ShardFeedAdmin implements FeedAdmin {
     return sendRequest(new FeedRequest.SetLease(leaseId, isHeld));
   }
 
+  /** Takes or renews a lease that keeps unsaved commits for a day. It needs the admin role. */
+  public CompletableFuture<FeedSummary> takeLongLeaseAsync(long leaseId) {
+    return sendRequest(new FeedRequest.SetLease(leaseId, true, true));
+  }
+
   @Override
   public FeedSummary fetchSummary() {
     return transport.awaitResult(this::fetchSummaryAsync, () -> {});

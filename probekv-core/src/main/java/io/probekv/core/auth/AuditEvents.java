@@ -29,6 +29,9 @@ public final class AuditEvents {
     if (request instanceof ClusterRequest.ToShard toShard) {
       return toShard.request().isAdministration();
     }
+    if (request instanceof ClusterRequest.Feed feed) {
+      return feed.isAdministration();
+    }
     return request instanceof InspectRequest.Kill
         || (request instanceof ClusterRequest
             && Role.READ_WRITE.checkRequest(request) != null

@@ -4,6 +4,7 @@ import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.feed.FeedRequest;
 import java.util.Arrays;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,9 @@ public enum Role {
       return READ_WRITE;
     }
     if (request instanceof ClusterRequest.Feed feed) {
-      return feed.isAdministration() ? ADMIN : READ_ONLY;
+      boolean takesLongLease =
+          feed.request() instanceof FeedRequest.SetLease lease && lease.isLong();
+      return feed.isAdministration() || takesLongLease ? ADMIN : READ_ONLY;
     }
     if (request instanceof TxnRequest.LongScan longScan) {
       return getRequiredRole(longScan.scan());

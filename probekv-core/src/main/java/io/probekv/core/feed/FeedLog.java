@@ -63,6 +63,7 @@ public final class FeedLog {
   private UnstoredEntries dirtyEntries = new UnstoredEntries();
   private UnstoredEntries checkpointEntries = new UnstoredEntries();
   private long retentionMs;
+  private long maxLeaseDurationMs;
   private long startTimestamp;
   private long lastLoggedTimestamp;
   private long maxStoredTimestamp;
@@ -90,6 +91,7 @@ public final class FeedLog {
       byte[] clock = store.get(clockKey);
       lastLoggedTimestamp = clock == null ? startTimestamp : ByteBuffer.wrap(clock).getLong();
       metadata.leases().forEach(lease -> leasesById.put(lease.id(), lease));
+      updateMaxLeaseDuration();
       metadata.segments().forEach(segments::addSegment);
       earlierPrepares.addAll(metadata.earlierPrepares());
       metadata.descriptions().forEach(entry -> describePrepare(entry.txnId(), entry.writes()));
@@ -121,6 +123,12 @@ public final class FeedLog {
   public long getLeaseAgeMs(long leaseId) {
     FeedMetadata.Lease lease = leasesById.get(leaseId);
     return lease == null ? 0 : retentionClock.getTimeMs() - lease.renewedAtMs();
+  }
+
+  /** Returns for how long {@code leaseId} keeps commits, or 0 without that lease. */
+  public long getLeaseDurationMs(long leaseId) {
+    FeedMetadata.Lease lease = leasesById.get(leaseId);
+    return lease == null ? 0 : lease.getDurationMs();
   }
 
   /** Returns up to when the holder of {@code leaseId} has saved the commits, or 0. */
@@ -159,8 +167,14 @@ public final class FeedLog {
     } else {
       leasesById.put(
           leaseId,
-          new FeedMetadata.Lease(leaseId, timestamp, retentionClock.getTimeMs(), savedTimestamp));
+          new FeedMetadata.Lease(
+              leaseId,
+              timestamp,
+              retentionClock.getTimeMs(),
+              savedTimestamp,
+              newRetentionMs > FeedRequest.LEASE_DURATION_MS));
     }
+    updateMaxLeaseDuration();
     if (!isRecording()) {
       dropEntries(0);
       earlierPrepares.clear();
@@ -400,8 +414,13 @@ public final class FeedLog {
                 .allMatch(lease -> lease.savedTimestamp() >= segment.maxTimestamp()));
   }
 
+  private void updateMaxLeaseDuration() {
+    maxLeaseDurationMs =
+        leasesById.values().stream().mapToLong(FeedMetadata.Lease::getDurationMs).max().orElse(0);
+  }
+
   private long getMaxRetentionMs() {
-    return Math.max(retentionMs, leasesById.isEmpty() ? 0 : FeedRequest.LEASE_DURATION_MS);
+    return Math.max(retentionMs, maxLeaseDurationMs);
   }
 
   private byte[] encodeClockKey(int shardId) {

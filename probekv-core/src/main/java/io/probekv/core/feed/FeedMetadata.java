@@ -1,6 +1,7 @@
 package io.probekv.core.feed;
 
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.peer.LogicalWrites;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
@@ -35,7 +36,12 @@ record FeedMetadata(
       @Fixed long id,
       long renewalTimestamp,
       @Since(value = ClusterVersions.SECOND, ignorable = true) long renewedAtMs,
-      @Since(value = ClusterVersions.THIRD, ignorable = true) long savedTimestamp) {}
+      @Since(value = ClusterVersions.THIRD, ignorable = true) long savedTimestamp,
+      @Since(ClusterVersions.THIRD) boolean isLong) {
+    long getDurationMs() {
+      return isLong ? FeedRequest.LONG_LEASE_DURATION_MS : FeedRequest.LEASE_DURATION_MS;
+    }
+  }
 
   /** Consecutively applied entries, which are dropped together. */
   record Segment(

@@ -20,6 +20,9 @@ public sealed interface FeedRequest {
   /** How long a lease keeps commits, and how long it outlives the last read. */
   long LEASE_DURATION_MS = 3_600_000;
 
+  /** The same for a standby's lease, which must outlast the outage of a region. */
+  long LONG_LEASE_DURATION_MS = 24 * LEASE_DURATION_MS;
+
   long MIN_RETENTION_MS = 1000;
   long MAX_RETENTION_MS = 365 * 24 * 3_600_000L;
   int MAX_PAGE_BYTES = 1 << 20;
@@ -85,9 +88,19 @@ public sealed interface FeedRequest {
     }
   }
 
-  /** Takes or releases a lease. */
+  /** Takes or releases a lease. Only an admin may take one that {@code isLong}. */
   @Tag(3)
-  record SetLease(@Fixed long leaseId, boolean isHeld) implements FeedRequest {
+  record SetLease(@Fixed long leaseId, boolean isHeld, @Since(ClusterVersions.THIRD) boolean isLong)
+      implements FeedRequest {
+    public SetLease(long leaseId, boolean isHeld) {
+      this(leaseId, isHeld, false);
+    }
+
+    /** Returns 0 for a release. */
+    public long getDurationMs() {
+      return !isHeld ? 0 : isLong ? LONG_LEASE_DURATION_MS : LEASE_DURATION_MS;
+    }
+
     @Override
     public @Nullable String findProblem() {
       return leaseId == NO_LEASE ? "leaseId must not be " + NO_LEASE : null;

@@ -4,6 +4,7 @@ import io.probekv.client.ProbeKvClient;
 import io.probekv.client.SnapshotAdmin;
 import io.probekv.client.feed.FeedSummary;
 import io.probekv.client.internal.ShardControl;
+import io.probekv.client.internal.ShardFeedAdmin;
 import io.probekv.protocol.SnapshotInfo;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.control.ShardRequest;
@@ -139,8 +140,7 @@ final class SourceTasks {
       clockReading.startIfDue(
           CLOCK_INTERVAL_MICROS, SourceTasks::readState, state -> recordClock(state, startMicros));
       if (control.getPhase() == StandbyControl.Phase.COPYING) {
-        leaseRenewal.startIfDue(
-            LEASE_INTERVAL_MICROS, client -> setLease(client, true), summary -> {});
+        leaseRenewal.startIfDue(LEASE_INTERVAL_MICROS, this::takeLease, summary -> {});
       } else {
         snapshotDeletion.startUnlessDone(this::deleteSnapshot, isDeleted -> {});
       }
@@ -170,7 +170,7 @@ final class SourceTasks {
                 throw new IllegalStateException(
                     "the source cannot be followed: " + state.mode().describeCluster());
               }
-              return setLease(client, true);
+              return takeLease(client);
             })
         .thenCompose(summary -> createSnapshot(client))
         .thenApply(
@@ -218,8 +218,8 @@ final class SourceTasks {
     }
   }
 
-  private CompletableFuture<FeedSummary> setLease(ProbeKvClient client, boolean isHeld) {
-    return client.getFeedAdmin().setLeaseAsync(worker.standbyId, isHeld);
+  private CompletableFuture<FeedSummary> takeLease(ProbeKvClient client) {
+    return ((ShardFeedAdmin) client.getFeedAdmin()).takeLongLeaseAsync(worker.standbyId);
   }
 
   private CompletableFuture<Boolean> deleteSnapshot(ProbeKvClient client) {
@@ -268,7 +268,10 @@ final class SourceTasks {
       fenceSource();
     } else {
       leaseRelease.startUnlessDone(
-          client -> deleteSnapshot(client).thenCompose(isDeleted -> setLease(client, false)),
+          client ->
+              deleteSnapshot(client)
+                  .thenCompose(
+                      isDeleted -> client.getFeedAdmin().setLeaseAsync(worker.standbyId, false)),
           summary -> {});
     }
   }

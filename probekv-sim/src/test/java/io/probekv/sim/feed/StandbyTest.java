@@ -17,6 +17,7 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.control.ShardRequest;
 import io.probekv.protocol.control.WriteMode;
+import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.client.SimClusterClients;
 import io.probekv.sim.client.SimStandby;
@@ -178,7 +179,7 @@ final class StandbyTest {
   }
 
   @Test
-  void backlogBeyondTheWindowIsAppliedAfterAnOutageOfTheWholeStandby() {
+  void backlogBeyondTheWindowIsAppliedAfterTheWholeStandbyWasDownForOverAnHour() {
     startStandby();
     standby.getServers().forEach(SimServer::cutPower);
     for (int i = 0; i < 100; i++) {
@@ -188,7 +189,7 @@ final class StandbyTest {
                   new Write.Put(Key.of("large" + i % 7), new byte[700_000], 0),
                   new Write.Add(COUNTER, 1, Write.NO_FLOOR))));
     }
-    simulator.runForMs(300_000);
+    simulator.runForMs(FeedRequest.LEASE_DURATION_MS + 300_000);
 
     standby.getServers().forEach(SimServer::start);
     standby.waitUntilHealthy();

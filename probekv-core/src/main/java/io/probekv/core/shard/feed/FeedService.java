@@ -211,7 +211,7 @@ public final class FeedService implements LeaderComponent {
                     + " running or interrupted backups; see 'probekv feed --end-leases'"));
         return;
       }
-      proposeRetention(lease.leaseId(), lease.isHeld() ? FeedRequest.LEASE_DURATION_MS : 0);
+      proposeRetention(lease.leaseId(), lease.getDurationMs());
     } else if (request instanceof FeedRequest.Read read) {
       recordReader(read);
     } else {
@@ -298,7 +298,7 @@ public final class FeedService implements LeaderComponent {
     if (isOlder(leaseId, LEASE_RENEWAL_MS)) {
       proposeRetention(
           leaseId,
-          FeedRequest.LEASE_DURATION_MS,
+          feed.getLeaseDurationMs(leaseId),
           savedTimestamp != 0 ? savedTimestamp : feed.getSavedTimestamp(leaseId));
     }
   }
@@ -309,7 +309,7 @@ public final class FeedService implements LeaderComponent {
     if (feed.isRecording()) {
       for (long leaseId : feed.getLeaseIds()) {
         // The last read may have been a whole renewal interval after the last renewal.
-        if (isOlder(leaseId, FeedRequest.LEASE_DURATION_MS + LEASE_RENEWAL_MS)) {
+        if (isOlder(leaseId, feed.getLeaseDurationMs(leaseId) + LEASE_RENEWAL_MS)) {
           proposeRetention(leaseId, 0);
         }
       }
