@@ -1,5 +1,7 @@
 package io.probekv.cli.status;
 
+import java.util.stream.Stream;
+import io.probekv.protocol.control.WriteMode;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.probekv.cli.common.ServerReplies;
 import io.probekv.client.ClientOptions;
@@ -214,8 +216,20 @@ public record ClusterReport(
         shards,
         findHotKeys(replicas, result.map()),
         longBlockers,
-        ZoneCapacity.listWarnings(result));
+        Stream.concat(describeWriteModes(replicas), ZoneCapacity.listWarnings(result).stream()).toList());
   }
+
+  /** Only leaders count, because a follower may lag behind a change of the mode. */
+  private static Stream<String> describeWriteModes(List<InspectReply.Replica> replicas) {
+    return replicas.stream()
+        .filter(replica -> replica.status().role() == Role.LEADER)
+        .flatMap(replica -> Stream.ofNullable(replica.stats()))
+        .map(stats -> WriteMode.of(stats.writeMode(), 0))
+        .filter(WriteMode::isRestricted)
+        .map(mode -> "writes are refused: " + mode.describeCluster())
+        .distinct();
+  }
+
 
   /** Turns the reply of a member that runs at another member's address into an error. */
   private static ServerReplies<InspectReply.Status> rejectOtherServers(

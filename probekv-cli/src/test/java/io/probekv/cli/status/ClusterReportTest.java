@@ -1,5 +1,6 @@
 package io.probekv.cli.status;
 
+import io.probekv.protocol.control.WriteMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.cli.common.ServerReplies;
@@ -212,7 +213,7 @@ final class ClusterReportTest {
     Key fees = Key.of("fees");
     ShardStats stats =
         new ShardStats(
-            0, 0, 0, 0, 0, 0, List.of(new ShardStats.HotKey(fees, 310)), null, List.of());
+            0, 0, 0, 0, 0, 0, List.of(new ShardStats.HotKey(fees, 310)), null, List.of(), WriteMode.Kind.READ_WRITE);
     Map<Integer, InspectReply.Status> replies =
         Map.of(
             1, createStatus(1, ReplicaStatus.Role.LEADER, List.of(), false, stats),
@@ -220,6 +221,23 @@ final class ClusterReportTest {
 
     assertThat(ClusterReport.fromReplies(new ServerReplies<>(MAP, replies, Map.of())).hotKeys())
         .containsExactly(new ClusterReport.HotKeyRow(fees, 1, 620));
+  }
+
+  @Test
+  void writeModeOfALeaderIsAWarning() {
+    assertThat(listWarnings(ReplicaStatus.Role.LEADER, WriteMode.Kind.STANDBY))
+        .containsExactly("writes are refused: the cluster is a standby");
+    assertThat(listWarnings(ReplicaStatus.Role.LEADER, WriteMode.Kind.READ_WRITE)).isEmpty();
+    assertThat(listWarnings(ReplicaStatus.Role.FOLLOWER, WriteMode.Kind.STANDBY)).isEmpty();
+  }
+
+  private static List<String> listWarnings(ReplicaStatus.Role role, WriteMode.Kind mode) {
+    ShardStats stats = new ShardStats(0, 0, 0, 0, 0, 0, List.of(), null, List.of(), mode);
+    Map<Integer, InspectReply.Status> replies =
+        Map.of(
+            1, createStatus(1, role, List.of(), false, stats),
+            2, createStatus(2, role, List.of(), false, stats));
+    return ClusterReport.fromReplies(new ServerReplies<>(MAP, replies, Map.of())).warnings();
   }
 
   @Test
@@ -243,7 +261,7 @@ final class ClusterReportTest {
     Map<Integer, InspectReply.Status> replies = new TreeMap<>();
     for (ShardStats.Blocker blocker : blockers) {
       int serverId = replies.size() + 1;
-      ShardStats stats = new ShardStats(0, 0, 0, 0, 0, 0, List.of(), blocker, List.of());
+      ShardStats stats = new ShardStats(0, 0, 0, 0, 0, 0, List.of(), blocker, List.of(), WriteMode.Kind.READ_WRITE);
       replies.put(
           serverId, createStatus(serverId, ReplicaStatus.Role.LEADER, List.of(), false, stats));
     }

@@ -189,7 +189,8 @@ public final class Shard implements StateMachine {
         state.getTransactions().countRetainedOutcomes(),
         leader == null ? List.of() : leader.getLocks().getHotKeys(),
         blockers.isEmpty() ? null : blockers.get(0),
-        blockers.stream().skip(1).toList());
+        blockers.stream().skip(1).toList(),
+ state.getControl().getMode().kind());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.probekv.protocol.cluster;
 
+import io.probekv.protocol.control.WriteMode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.wire.ClusterVersions;
@@ -18,7 +19,8 @@ public record ShardStats(
     long retainedOutcomeCount,
     List<HotKey> hotKeys,
     @Nullable Blocker oldestBlocker,
-    @Since(value = ClusterVersions.SECOND, ignorable = true) List<Blocker> youngerBlockers) {
+    @Since(value = ClusterVersions.SECOND, ignorable = true) List<Blocker> youngerBlockers,
+    @Since(value = ClusterVersions.THIRD, ignorable = true) WriteMode.Kind writeMode) {
   /** Returns the reported blockers, oldest first. */
   public List<Blocker> listBlockers() {
     return Stream.concat(Stream.ofNullable(oldestBlocker), youngerBlockers.stream()).toList();

@@ -1,5 +1,7 @@
 package io.probekv.sim.feed;
 
+import io.probekv.protocol.client.ClusterRequest;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -196,6 +198,24 @@ final class StandbyTest {
 
     assertThat(clients.awaitResult(admin.promote(true)).lossless()).isTrue();
     assertThat(readText(standbyClient, COUNTER)).isEqualTo("100");
+  }
+
+  @Test
+  void childOfASplitAppliesTheChangesThatItsParentStaged() {
+    startStandby();
+    List<Key> keys = IntStream.range(0, 64).mapToObj(index -> Key.of("key" + index)).toList();
+    List<Write> adds = keys.stream().<Write>map(key -> new Write.Add(key, 1, Write.NO_FLOOR)).toList();
+    for (int i = 0; i < 200; i++) {
+      clients.awaitResult(primaryClient.writeAsync(adds));
+      if (i % 25 == 12) {
+        standby.openConnection(1).sendRequest(new ClusterRequest.Split(keys.get(i / 25).getSlot()));
+      }
+      simulator.runForMs(20);
+    }
+
+    assertThat(clients.awaitResult(admin.promote(true)).lossless()).isTrue();
+    assertThat(standby.getMap().shards()).hasSizeGreaterThan(5);
+    assertThat(keys).allSatisfy(key -> assertThat(readText(standbyClient, key)).isEqualTo("200"));
   }
 
   @Test
