@@ -1,7 +1,5 @@
 package io.probekv.cli.status;
 
-import java.util.stream.Stream;
-import io.probekv.protocol.control.WriteMode;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.probekv.cli.common.ServerReplies;
 import io.probekv.client.ClientOptions;
@@ -15,6 +13,7 @@ import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.cluster.ShardStats;
+import io.probekv.protocol.control.WriteMode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The health of a cluster, derived from its servers' statuses. Shard 0 is the placement group. */
@@ -216,7 +216,8 @@ public record ClusterReport(
         shards,
         findHotKeys(replicas, result.map()),
         longBlockers,
-        Stream.concat(describeWriteModes(replicas), ZoneCapacity.listWarnings(result).stream()).toList());
+        Stream.concat(describeWriteModes(replicas), ZoneCapacity.listWarnings(result).stream())
+            .toList());
   }
 
   /** Only leaders count, because a follower may lag behind a change of the mode. */
@@ -229,7 +230,6 @@ public record ClusterReport(
         .map(mode -> "writes are refused: " + mode.describeCluster())
         .distinct();
   }
-
 
   /** Turns the reply of a member that runs at another member's address into an error. */
   private static ServerReplies<InspectReply.Status> rejectOtherServers(

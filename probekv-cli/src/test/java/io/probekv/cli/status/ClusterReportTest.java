@@ -1,6 +1,5 @@
 package io.probekv.cli.status;
 
-import io.probekv.protocol.control.WriteMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.cli.common.ServerReplies;
@@ -16,6 +15,7 @@ import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.cluster.ShardStats;
 import io.probekv.protocol.cluster.SlowServer;
+import io.probekv.protocol.control.WriteMode;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -213,7 +213,16 @@ final class ClusterReportTest {
     Key fees = Key.of("fees");
     ShardStats stats =
         new ShardStats(
-            0, 0, 0, 0, 0, 0, List.of(new ShardStats.HotKey(fees, 310)), null, List.of(), WriteMode.Kind.READ_WRITE);
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            List.of(new ShardStats.HotKey(fees, 310)),
+            null,
+            List.of(),
+            WriteMode.Kind.READ_WRITE);
     Map<Integer, InspectReply.Status> replies =
         Map.of(
             1, createStatus(1, ReplicaStatus.Role.LEADER, List.of(), false, stats),
@@ -261,7 +270,9 @@ final class ClusterReportTest {
     Map<Integer, InspectReply.Status> replies = new TreeMap<>();
     for (ShardStats.Blocker blocker : blockers) {
       int serverId = replies.size() + 1;
-      ShardStats stats = new ShardStats(0, 0, 0, 0, 0, 0, List.of(), blocker, List.of(), WriteMode.Kind.READ_WRITE);
+      ShardStats stats =
+          new ShardStats(
+              0, 0, 0, 0, 0, 0, List.of(), blocker, List.of(), WriteMode.Kind.READ_WRITE);
       replies.put(
           serverId, createStatus(serverId, ReplicaStatus.Role.LEADER, List.of(), false, stats));
     }

@@ -190,7 +190,7 @@ public final class Shard implements StateMachine {
         leader == null ? List.of() : leader.getLocks().getHotKeys(),
         blockers.isEmpty() ? null : blockers.get(0),
         blockers.stream().skip(1).toList(),
- state.getControl().getMode().kind());
+        state.getControl().getMode().kind());
   }
 
   @Override

@@ -1,8 +1,8 @@
 package io.probekv.protocol.cluster;
 
-import io.probekv.protocol.control.WriteMode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.control.WriteMode;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Since;
 import java.util.List;

@@ -1,7 +1,5 @@
 package io.probekv.sim.feed;
 
-import io.probekv.protocol.client.ClusterRequest;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +13,7 @@ import io.probekv.client.internal.StandbyAdmin;
 import io.probekv.client.internal.StandbyStatus;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.control.ShardRequest;
@@ -29,6 +28,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -204,7 +204,8 @@ final class StandbyTest {
   void childOfASplitAppliesTheChangesThatItsParentStaged() {
     startStandby();
     List<Key> keys = IntStream.range(0, 64).mapToObj(index -> Key.of("key" + index)).toList();
-    List<Write> adds = keys.stream().<Write>map(key -> new Write.Add(key, 1, Write.NO_FLOOR)).toList();
+    List<Write> adds =
+        keys.stream().<Write>map(key -> new Write.Add(key, 1, Write.NO_FLOOR)).toList();
     for (int i = 0; i < 200; i++) {
       clients.awaitResult(primaryClient.writeAsync(adds));
       if (i % 25 == 12) {
