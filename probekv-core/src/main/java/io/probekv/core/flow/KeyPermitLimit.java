@@ -2,7 +2,13 @@ package io.probekv.core.flow;
 
 import io.probekv.protocol.peer.ShardMessage.PermitMessage;
 
-/** A number of permits for each congested key, at which a set share of their holders is blocked. */
+/**
+ * A number of permits for each congested key, at which a set share of their holders is blocked.
+ *
+ * <p>That assumes keys of similar popularity. Transactions that start on thousands of keys may all
+ * go on to the same few, where more of them only lengthen the queues. So the limit also falls while
+ * over a quarter of them pass through a long queue.
+ */
 public final class KeyPermitLimit implements PermitLimit {
   private static final int MIN_PERMIT_COUNT = 4;
   private static final double MIN_PERMITS_PER_KEY = 0.08;
@@ -12,7 +18,12 @@ public final class KeyPermitLimit implements PermitLimit {
 
   private static final double ADAPTATION_GAIN = 0.002;
 
+  private static final int MIN_QUEUE_LIMIT = 32;
+  private static final double DECREASE_PER_LONG_QUEUE = 0.25;
+  private static final double INCREASE_PER_LEASE = DECREASE_PER_LONG_QUEUE / 4;
+
   private final double blockedShare;
+  private double queueLimit = Double.POSITIVE_INFINITY;
   private double permitsPerKey = 2 * MIN_PERMITS_PER_KEY;
 
   public KeyPermitLimit(FlowSettings settings) {
@@ -29,11 +40,23 @@ public final class KeyPermitLimit implements PermitLimit {
   public int getLimit(int congestedKeyCount) {
     return congestedKeyCount == 0
         ? Integer.MAX_VALUE
-        : computeLimit(permitsPerKey, congestedKeyCount);
+        : (int) Math.min(queueLimit, computeLimit(permitsPerKey, congestedKeyCount));
+  }
+
+  @Override
+  public void recordLongQueues(int handoverCount, int congestedKeyCount) {
+    int keyLimit = computeLimit(permitsPerKey, congestedKeyCount);
+    if (handoverCount > 0) {
+      double decrease = DECREASE_PER_LONG_QUEUE * handoverCount;
+      queueLimit = Math.max(MIN_QUEUE_LIMIT, Math.min(queueLimit, keyLimit) - decrease);
+    } else if (queueLimit > keyLimit) {
+      queueLimit = Double.POSITIVE_INFINITY;
+    }
   }
 
   @Override
   public void adaptLimit(int conflictSample, boolean endsLease, boolean hasBacklog) {
+    queueLimit += endsLease ? INCREASE_PER_LEASE : 0;
     // A limit that delays no request has no effect on the conflict rate.
     if (conflictSample != PermitMessage.NO_SAMPLE && hasBacklog) {
       double error = blockedShare - conflictSample / permitsPerKey;

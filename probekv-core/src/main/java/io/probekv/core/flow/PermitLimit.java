@@ -12,4 +12,7 @@ public interface PermitLimit {
    * @param endsLease whether the report is the first that returns its transaction's permit
    */
   void adaptLimit(int conflictSample, boolean endsLease, boolean hasBacklog);
+
+  /** Takes a shard's number of handovers that left several lock holders waiting. */
+  default void recordLongQueues(int handoverCount, int congestedKeyCount) {}
 }

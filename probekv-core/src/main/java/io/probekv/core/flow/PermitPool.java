@@ -88,6 +88,7 @@ public final class PermitPool {
     congestedKeyCount +=
         request.congestedKeyCount()
             - (previous == null ? 0 : previous.request().congestedKeyCount());
+    limit.recordLongQueues(request.longQueueCount(), congestedKeyCount);
     if (request.isAdmitted()) {
       backlog.remove(request.txnId());
       limit.adaptLimit(request.conflictSample(), false, !backlog.isEmpty());

@@ -1,5 +1,7 @@
 package io.probekv.core.lock;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.KeyView;
@@ -101,11 +103,8 @@ final class GrantScheduler {
     long effectiveAge = Math.min(inheritedAge.age(), waiter.owner.getAge());
     waiter.inheritedAge = inheritedAge;
     // A donor's age may have fallen since it was passed on.
-    for (TxnId donorId : inheritedAge.donors()) {
-      LockOwner donor = waitingOwners.get(donorId);
-      Waiter donorWaiter =
-          donor == null || donor == waiter.owner ? null : waiter.lock.findWaiter(donor);
-      if (donorWaiter != null
+    for (Waiter donorWaiter : listPossibleDonors(waiter.lock, inheritedAge.donors())) {
+      if (donorWaiter.owner != waiter.owner
           && donorWaiter.effectiveAge - 1 < effectiveAge
           && mustPrecede(waiter, donorWaiter)) {
         effectiveAge = donorWaiter.effectiveAge - 1;
@@ -120,6 +119,22 @@ final class GrantScheduler {
       queue.moveWaiter(waiter, waiter.tier, effectiveAge);
       grantWaiters(waiter.lock);
     }
+  }
+
+  /** Returns a superset of the waiters of {@code donorIds}, by the shorter of two searches. */
+  private Collection<Waiter> listPossibleDonors(Lock lock, List<TxnId> donorIds) {
+    if (lock.getWaiterCount() <= MAX_CHECKED_WAITER_COUNT) {
+      return lock.getWaiters();
+    }
+    List<Waiter> waiters = new ArrayList<>();
+    for (TxnId donorId : donorIds) {
+      LockOwner donor = waitingOwners.get(donorId);
+      Waiter waiter = donor == null ? null : lock.findWaiter(donor);
+      if (waiter != null) {
+        waiters.add(waiter);
+      }
+    }
+    return waiters;
   }
 
   /** Returns the waiters that must precede {@code donor}, and that {@code effectiveAge} passes. */

@@ -1,5 +1,6 @@
 package io.probekv.core.lock;
 
+import java.util.Iterator;
 import io.probekv.protocol.Key;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -129,6 +130,22 @@ public final class Lock extends HoldList {
       }
     }
     return waiters;
+  }
+
+  /**
+   * Returns up to {@code limit} waiters near the head whose owners may hold a contended lock. A hot
+   * key can have thousands of others, and is asked at each handover.
+   */
+  public List<Waiter> listBlockedHolders(int limit) {
+    List<Waiter> holders = new ArrayList<>(0);
+    Iterator<Waiter> waiters = getWaiters().iterator();
+    for (int i = 0; i < 2 * MAX_SEARCH_LENGTH && holders.size() < limit && waiters.hasNext(); i++) {
+      Waiter waiter = waiters.next();
+      if (waiter.owner.mayBlockOthers() && !waiter.owner.isStarting(waiter.waitId)) {
+        holders.add(waiter);
+      }
+    }
+    return holders;
   }
 
   /** Returns a view of the waiters in queue order. */

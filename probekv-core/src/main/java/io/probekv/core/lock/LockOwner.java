@@ -33,6 +33,7 @@ public class LockOwner extends TransactionMap.Node {
   private final String label;
   private int flags;
   private int waiterCount;
+  private int startWaitId;
   boolean isFirstRequest;
 
   /** Distinguishes it from the other owners that have holds, while it has any. */
@@ -97,6 +98,16 @@ public class LockOwner extends TransactionMap.Node {
    */
   public final boolean mayBlockOthers() {
     return !isFirstRequest || hasFlag(Flag.BLOCKS_OTHERS) || hasSeveralWaiters();
+  }
+
+  /** Records that the call {@code waitId} is the transaction's first for a congested key. */
+  public final void setStartWaitId(int waitId) {
+    startWaitId = waitId;
+  }
+
+  /** Returns whether its wait {@code waitId} is that call, so that its other locks are private. */
+  public final boolean isStarting(int waitId) {
+    return startWaitId == waitId && !hasFlag(Flag.BLOCKS_OTHERS) && !hasSeveralWaiters();
   }
 
   public final boolean hasSeveralWaiters() {

@@ -453,7 +453,8 @@ public sealed interface ShardMessage extends PeerMessage
     /**
      * Asks for a permit, or takes or renews one for a transaction that {@code isAdmitted}. The
      * sender has {@code congestedKeyCount} congested keys. {@code requestedKeyCount} is reserved. A
-     * transaction that {@code isLarge} uses a pool of its own.
+     * transaction that {@code isLarge} uses a pool of its own. {@code longQueueCount} counts the
+     * sender's handovers since its previous request that left several lock holders waiting.
      */
     @Tag(70)
     record RequestPermit(
@@ -466,7 +467,8 @@ public sealed interface ShardMessage extends PeerMessage
         int requestedKeyCount,
         boolean isAdmitted,
         int conflictSample,
-        @Since(value = ClusterVersions.THIRD, ignorable = true) boolean isLarge)
+        @Since(value = ClusterVersions.THIRD, ignorable = true) boolean isLarge,
+        @Since(value = ClusterVersions.THIRD, ignorable = true) int longQueueCount)
         implements PermitMessage {}
 
     /** Answers {@link RequestPermit}. */

@@ -6,9 +6,7 @@ import io.probekv.core.flow.KeyPermitLimit;
 import io.probekv.core.flow.LargePermitLimit;
 import io.probekv.core.flow.PermitPool;
 import io.probekv.core.lock.Lock;
-import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.LockTable;
-import io.probekv.core.lock.Waiter;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.protocol.Key;
@@ -59,6 +57,9 @@ public final class PermitClient {
 
   /** Keeps the queues of a few stalled keys from lowering the limit for all. */
   private static final int MAX_CONFLICT_SAMPLE = 2;
+
+  /** A shard on which few transactions start reports seldom, so its older handovers are dropped. */
+  private static final int MAX_LONG_QUEUE_COUNT = 64;
 
   /** A transaction that has, or waits for, a permit. */
   private static final class Requester {
@@ -124,6 +125,7 @@ public final class PermitClient {
   private final Map<TxnId, Requester> deferred = new LinkedHashMap<>();
   private final Map<TxnId, Requester> admitted = new LinkedHashMap<>();
   private int unansweredRoundCount;
+  private int longQueueCount;
   private long poolFullUntilMs;
   private long largeLimitedUntilMs = Long.MIN_VALUE;
   private long backlogUntilMs = Long.MIN_VALUE;
@@ -250,20 +252,14 @@ public final class PermitClient {
     return loop.getMonotonicMs() < backlogUntilMs && congestedKeys.containsKey(key);
   }
 
-  /**
-   * Returns whether the owner of {@code waiter} may hold a contended lock. One that waits for its
-   * first congested key has only private locks.
-   */
-  public boolean isBlockedHolder(Waiter waiter) {
-    LockOwner owner = waiter.getOwner();
-    Requester requester = admitted.get(owner.getTxnId());
-    boolean isStarting =
-        requester != null
-            && requester.call != null
-            && requester.call.waitId() == waiter.getWaitId()
-            && !owner.hasFlag(LockOwner.Flag.BLOCKS_OTHERS)
-            && !owner.hasSeveralWaiters();
-    return owner.mayBlockOthers() && !isStarting;
+  /** Takes each handover of {@code lock}. A stalled lock has none, and so lowers no limit. */
+  public void recordHandover(Lock lock) {
+    if (lock.getWaiterCount() >= MAX_QUEUE_LENGTH_WITH_PERMIT
+        && congestedKeys.containsKey(lock.getKey())
+        && lock.listBlockedHolders(MAX_QUEUE_LENGTH_WITH_PERMIT).size()
+            == MAX_QUEUE_LENGTH_WITH_PERMIT) {
+      longQueueCount = Math.min(MAX_LONG_QUEUE_COUNT, longQueueCount + 1);
+    }
   }
 
   public boolean hasLongBacklog() {
@@ -368,6 +364,8 @@ public final class PermitClient {
   }
 
   private PermitMessage.RequestPermit createRequest(Requester requester, boolean isAdmitted) {
+    int reportedCount = requester.isLarge ? 0 : longQueueCount;
+    longQueueCount -= reportedCount;
     return new PermitMessage.RequestPermit(
         requester.poolShardId,
         context.shardId,
@@ -378,7 +376,8 @@ public final class PermitClient {
         0,
         isAdmitted,
         requester.takeConflictSample(),
-        requester.isLarge);
+        requester.isLarge,
+        reportedCount);
   }
 
   private void handleReply(PermitMessage.PermitReply reply) {
@@ -440,7 +439,7 @@ public final class PermitClient {
       releasePermit(txnId);
     } else {
       requester.conflictSample =
-          lock == null ? 0 : lock.listWaiters(this::isBlockedHolder, MAX_CONFLICT_SAMPLE).size();
+          lock == null ? 0 : lock.listBlockedHolders(MAX_CONFLICT_SAMPLE).size();
     }
   }
 

@@ -204,7 +204,8 @@ public final class CallLocker {
 
   /**
    * A commit's add is exempt, because it is granted together with the other adds and holds the key
-   * for no client's round trip.
+   * for no client's round trip. So is a transaction with only private locks, whose retry would
+   * join the same queue.
    */
   void abortWaitingHolders(Key key, long minWaitMs) {
     Lock lock = table.findLock(key);
@@ -218,6 +219,7 @@ public final class CallLocker {
       if (wait != null
           && wait.call instanceof ShardMessage.Acquire call
           && !call.options().first()
+          && !transaction.isStarting(call.waitId())
           && call.reservedAdd() == null
           && nowMs - (wait.deadlineMs - call.options().timeoutMs()) >= minWaitMs) {
         failTransaction(

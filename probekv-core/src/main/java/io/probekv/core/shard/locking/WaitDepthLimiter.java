@@ -41,17 +41,21 @@ public final class WaitDepthLimiter {
     Lock lock = holder == null ? null : table.findLock(key);
     if (holder != null
         && lock != null
-        && !lock.listWaiters(permits::isBlockedHolder, 1).isEmpty()) {
+        && !lock.listBlockedHolders(1).isEmpty()) {
       notifyHolder(holder, null);
     }
   }
 
   /** Tells the new holder of {@code key} of the lock holders that still wait for it. */
   void onHandover(Key key) {
-    Lock lock = table.findLock(key);
+    Lock lock = table.findContendedLock(key);
+    if (lock == null) {
+      return;
+    }
+    permits.recordHandover(lock);
     LockOwner holder = findLimitedHolder(key);
-    if (lock != null && holder != null) {
-      lock.listWaiters(permits::isBlockedHolder, MAX_REPORTED_WAITER_COUNT)
+    if (holder != null) {
+      lock.listBlockedHolders(MAX_REPORTED_WAITER_COUNT)
           .forEach(waiter -> notifyHolder(holder, nominateVictim(waiter, holder)));
     }
   }
