@@ -1,7 +1,5 @@
 package io.probekv.core.lock;
 
-import java.util.ArrayList;
-import java.util.Collection;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.KeyView;
@@ -9,6 +7,8 @@ import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.InheritedAge;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

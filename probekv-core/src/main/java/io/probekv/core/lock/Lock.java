@@ -1,10 +1,10 @@
 package io.probekv.core.lock;
 
-import java.util.Iterator;
 import io.probekv.protocol.Key;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;

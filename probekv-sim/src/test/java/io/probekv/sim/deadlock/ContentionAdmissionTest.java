@@ -115,6 +115,23 @@ class ContentionAdmissionTest extends FullPoolFixture {
   }
 
   @Test
+  void waiterWithOnlyPrivateLocksIsKeptWhileThePoolRefusesRequests() {
+    deferred.rollBack();
+    holders.get(3).rollBack();
+    ScriptedTransaction starting = fixture.beginHolder(fixture.cluster.findKey(3, "private"));
+    starting.lockExclusive(keys.get(0));
+    fixture.simulator.runForMs(10);
+    ScriptedTransaction blocked = beginExemptHolder();
+    CompletableFuture<Reply> read = blocked.lockExclusive(keys.get(0));
+    lengthenBacklog();
+
+    fixture.simulator.runUntil("the abort", 3000, read::isDone);
+
+    assertThat(blocked.getFailure().code()).isEqualTo(ErrorCode.ABORTED);
+    assertThat(starting.hasEnded()).isFalse();
+  }
+
+  @Test
   void stalledTransactionsLoseTheirPermits() {
     assertGrantWithin(5000);
   }

@@ -227,6 +227,10 @@ public final class Voter {
 
   /** Votes if the prepare is durable and the outcomes of its dependencies determine the vote. */
   private void tryCastVote(ShardTransaction transaction) {
+    tryCastVote(transaction, /* isUrgent= */ false);
+  }
+
+  private void tryCastVote(ShardTransaction transaction, boolean isUrgent) {
     if (transaction.getPhase() != ShardTransaction.Phase.DEPENDENT) {
       return;
     }
@@ -240,10 +244,15 @@ public final class Voter {
         publishVote(transaction, new Vote.Committed(prepare.timestamp()), false);
         decideTransaction(prepare.txnId(), prepare.timestamp());
       } else {
-        publishVote(
-            transaction,
-            new Vote.Prepared(prepare.timestamp()),
-            locks.getDetector().takeBlockingNotice(transaction));
+        Vote vote = new Vote.Prepared(prepare.timestamp());
+        boolean blocksOthers = locks.getDetector().takeBlockingNotice(transaction);
+        ShardMessage.Call request = transaction.getRequest();
+        if (isUrgent && request != null) {
+          context.loop.runUrgently(() -> sendVote(request, vote, blocksOthers));
+          transaction.notifyVoteListeners(vote);
+        } else {
+          publishVote(transaction, vote, blocksOthers);
+        }
       }
     }
   }
@@ -278,7 +287,8 @@ public final class Voter {
     }
     if (outcome.committed()) {
       dependent.removeDependency(outcome.writer());
-      tryCastVote(dependent);
+      // Writers of the same keys decide one after another, so these hops limit their rate.
+      tryCastVote(dependent, /* isUrgent= */ true);
     } else {
       abortDependent(dependent);
     }

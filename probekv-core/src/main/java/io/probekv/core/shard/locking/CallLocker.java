@@ -204,8 +204,8 @@ public final class CallLocker {
 
   /**
    * A commit's add is exempt, because it is granted together with the other adds and holds the key
-   * for no client's round trip. So is a transaction with only private locks, whose retry would
-   * join the same queue.
+   * for no client's round trip. So is a transaction with only private locks, whose retry would join
+   * the same queue.
    */
   void abortWaitingHolders(Key key, long minWaitMs) {
     Lock lock = table.findLock(key);

@@ -39,9 +39,7 @@ public final class WaitDepthLimiter {
   void onHolderQueued(Key key) {
     LockOwner holder = findLimitedHolder(key);
     Lock lock = holder == null ? null : table.findLock(key);
-    if (holder != null
-        && lock != null
-        && !lock.listBlockedHolders(1).isEmpty()) {
+    if (holder != null && lock != null && !lock.listBlockedHolders(1).isEmpty()) {
       notifyHolder(holder, null);
     }
   }
