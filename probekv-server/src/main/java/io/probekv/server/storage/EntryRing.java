@@ -98,6 +98,10 @@ final class EntryRing {
     return bytes.getInt((int) reference + Integer.BYTES);
   }
 
+  int getSizeBytes(long reference) {
+    return computeSize(getKeyLength(reference), getValueLength(reference));
+  }
+
   boolean isDeletion(long reference) {
     return getValueLength(reference) == DELETION;
   }

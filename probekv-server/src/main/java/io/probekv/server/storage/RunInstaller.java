@@ -123,7 +123,7 @@ final class RunInstaller {
     ByteBuffer key = ring.createWindow();
     ByteBuffer value = ring.createWindow();
     writtenEntryCount = 0;
-    double metadataBytes = metadataEntries.longStream().map(ring::getValueLength).sum();
+    double metadataBytes = metadataEntries.longStream().map(ring::getSizeBytes).sum();
     double stagedShare = 1 - metadataBytes / BufferedBatch.sumBytes(batches);
     boolean isWritten =
         database.writeFile(
@@ -174,14 +174,11 @@ final class RunInstaller {
   }
 
   private boolean commitRun() {
-    EntryRing ring = batches.get(0).ring();
     WriteBatch commit =
-        encoder.encodeBatch(
-            writer -> {
-              batches.forEach(batch -> batch.deletedRanges().forEach(writer::deleteRange));
-              metadataEntries.forEach(
-                  reference -> BufferedBatch.writeEntry(ring, reference, writer));
-            });
+        encoder.encodeMetadata(
+            batches.stream().flatMap(batch -> batch.deletedRanges().stream()).toList(),
+            batches.get(0).ring(),
+            metadataEntries);
     if (!dataEntries.isEmpty()) {
       long sequence = database.getLatestSequence() + commit.count() + 1;
       try {

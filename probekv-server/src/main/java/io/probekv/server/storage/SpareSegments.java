@@ -27,11 +27,14 @@ final class SpareSegments implements AutoCloseable {
   /** Zeros are synced in chunks of this size, so that they do not delay the log's own syncs. */
   private static final int FILL_CHUNK_BYTES = 1 << 20;
 
+  /** Linux caches a file in units of its first writes, and each sync visits all pages of a unit. */
+  private static final int FILL_WRITE_BYTES = 32 << 10;
+
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("probekv-log-allocator", true));
   private final ArrayDeque<Path> unusedPaths = new ArrayDeque<>();
   private final ArrayDeque<Spare> spares = new ArrayDeque<>();
-  private final ByteBuffer zeros = ByteBuffer.allocateDirect(FILL_CHUNK_BYTES);
+  private final ByteBuffer zeros = ByteBuffer.allocateDirect(FILL_WRITE_BYTES);
   private final Path directory;
   private final int segmentBytes;
   private final DiskSpace diskSpace;
@@ -124,8 +127,10 @@ final class SpareSegments implements AutoCloseable {
       for (long size = channel.size(); size < segmentBytes; ) {
         size +=
             channel.write(
-                zeros.slice(0, (int) Math.min(FILL_CHUNK_BYTES, segmentBytes - size)), size);
-        channel.force(false);
+                zeros.slice(0, (int) Math.min(FILL_WRITE_BYTES, segmentBytes - size)), size);
+        if (size % FILL_CHUNK_BYTES < FILL_WRITE_BYTES) {
+          channel.force(false);
+        }
       }
       // An earlier process may have written the full size without syncing it.
       channel.force(false);

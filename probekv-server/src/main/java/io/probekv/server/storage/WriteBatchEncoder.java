@@ -5,6 +5,8 @@ import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreWriter;
 import io.probekv.protocol.wire.WireWriter;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -69,16 +71,48 @@ final class WriteBatchEncoder implements StoreWriter {
 
   /** Returns a native batch, which the caller must close. */
   WriteBatch encodeBatch(StoreBatch batch) {
+    startBatch(null);
+    batch.writeTo(this);
+    flushSeparatePuts();
+    return getNativeBatch();
+  }
+
+  /**
+   * Returns a native batch with {@code deletedRanges} and then the metadata entries of {@code
+   * ring}. It copies each value once, since the feed's chunks can add up to over 100 MB.
+   */
+  WriteBatch encodeMetadata(List<KeyRange> deletedRanges, EntryRing ring, LongList references) {
+    long sizeBytes = references.longStream().map(ring::getSizeBytes).sum();
+    startBatch(new WriteBatch((int) sizeBytes + INITIAL_BUFFER_BYTES));
+    deletedRanges.forEach(this::deleteRange);
+    ByteBuffer keyWindow = ring.createWindow();
+    ByteBuffer valueWindow = ring.createWindow();
+    for (long reference : references.toLongArray()) {
+      byte[] key = ring.copyKey(reference);
+      if (ring.isDeletion(reference)) {
+        delete(key);
+      } else {
+        onPut.recordKey(key, 0, key.length);
+        appendNatively(
+            key,
+            (batch, family) ->
+                batch.put(
+                    family,
+                    ring.selectKey(reference, keyWindow),
+                    ring.selectValue(reference, valueWindow)));
+      }
+    }
+    return getNativeBatch();
+  }
+
+  private void startBatch(@Nullable WriteBatch target) {
     output.truncate(0);
     output.writeFixedLong(0);
     output.writeFixedInt(0);
     recordCount = 0;
     isDiskFull = false;
-    nativeBatch = null;
+    nativeBatch = target;
     deletedDataRanges.clear();
-    batch.writeTo(this);
-    flushSeparatePuts();
-    return getNativeBatch();
   }
 
   /** Returns the ranges of users' keys that the latest batch deletes. */
@@ -157,7 +191,7 @@ final class WriteBatchEncoder implements StoreWriter {
   }
 
   private boolean isBufferFull() {
-    return output.size() >= MAX_BUFFER_BYTES;
+    return nativeBatch != null || output.size() >= MAX_BUFFER_BYTES;
   }
 
   private WriteBatch getNativeBatch() {
