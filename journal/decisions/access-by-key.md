@@ -34,3 +34,21 @@ revocation would arrive. A second file would be ignored safely, but operators re
 `#since-1.2`, which 1.1.0 takes for a comment.
 
 A `#` used to start a comment anywhere. That would have cut the pattern `*#private` to `*`, so after the digest's attributes it needs a space before it.
+
+## Cost
+
+[AccessCost.java](../experiments/AccessCost.java) times one checkout (a read of two keys and a commit of four), in CPU time on a shared machine, after a round of warm-up.
+
+| Part | ns, five rounds |
+|---|---|
+| The guard without patterns or audit log | 11, 14, 13, 15, 19 |
+| With the audit log | 14, 20, 15, 18, 23 |
+| With it and three patterns, of which the last matches | 654, 631, 524, 732, 827 |
+| Metrics by user and label, which are always on | 37, 37, 35, 36, 38 |
+| Filtering the commit for a feed consumer with those patterns | 594, 583, 607, 613, 625 |
+
+All together are about 1.3 µs, under 2% of a payment's 76 µs. The benchmark has warm caches and one thread, so it is a lower bound.
+
+A profile of `payments-production` on three servers, with all of these on, had 67 of 4,893 samples (1.4%, without the compiler's) in the guard, the filter, the audit log, the metrics and the slow log. Half were
+the feed's filter, which then encoded every entry again. That run had two shared CPUs and 3,000 payments a second, so each payment cost several times its usual CPU. Its user got
+the patterns during the run, and the audit of balances and feed passed. No pair of runs has compared throughput with and without the features.
