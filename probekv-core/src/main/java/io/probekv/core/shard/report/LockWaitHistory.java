@@ -27,7 +27,7 @@ final class LockWaitHistory {
   private static final int MAX_WAITERS_PER_SAMPLE = 2048;
   private static final int MAX_WAITERS_PER_LOCK = 256;
   private static final long MAX_BYTES = 2 << 20;
-  private static final int ENTRY_OVERHEAD_BYTES = 400;
+  private static final long ENTRY_OVERHEAD_BYTES = 400;
 
   private record WaitId(TxnId txnId, Key key, long startMs) {}
 
