@@ -20,7 +20,7 @@ public final class SimStandby {
   private final SimCluster primary;
   private final SimCluster standby;
   private final Simulator simulator;
-  private final Map<SimProcess, StandbyAgent> agentsByProcess = new IdentityHashMap<>();
+  private final IdentityHashMap<SimProcess, StandbyAgent> agentsByProcess = new IdentityHashMap<>();
   private long outageEndMicros;
 
   /** The clusters must share their simulator. Their link has a round trip of 50 ms. */

@@ -195,8 +195,12 @@ public final class StandbySimulation {
 
   private void awaitStatus(String category, Predicate<StandbyStatus> isReached) {
     long deadlineMs = simulator.getNowMs() + TIMEOUT_MS;
-    StandbyStatus status;
-    while (!isReached.test(status = clients.awaitResult(admin.fetchStatus()))) {
+    while (true) {
+      StandbyStatus status = clients.awaitResult(admin.fetchStatus());
+      if (isReached.test(status)) {
+        return;
+      }
+
       if (simulator.getNowMs() > deadlineMs) {
         throw new AssertionError(category + ": " + status);
       }
