@@ -27,7 +27,7 @@ identical everywhere, but one transaction in doubt would keep all later commits 
 
 Entries carry no participant count. A transaction has one commit timestamp, so merging up to the lowest resolved timestamp completes it. The
 price is that one unavailable shard stops the whole feed. Partitions are by transaction id: partitions by key would divide transactions, and
-partitions by shard would change with splits. Every consumer therefore polls every shard, which is untested at hundreds of servers.
+partitions by shard would change with splits. Every consumer therefore reads every shard; pushed-feed.md has the cost.
 
 A split's parent keeps its entries, so nothing is copied, and a cursor is one timestamp however the shards change.
 
