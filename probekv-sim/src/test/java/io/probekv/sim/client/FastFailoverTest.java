@@ -61,6 +61,28 @@ class FastFailoverTest extends SimClientFixture {
   }
 
   @Test
+  void isolatedServerFailsACommitThatWaitsForASuspectedShard() {
+    runPayments(LEARNING_MS);
+    CompletableFuture<Long> amount = new CompletableFuture<>();
+    Key key = cluster.findKey(3, "held");
+    CompletableFuture<?> payment =
+        client.runIdempotentAsync(
+            key.toString(),
+            transaction ->
+                transaction
+                    .getLongForUpdate(cluster.findKey(3, "balance"))
+                    .thenCompose(balance -> amount)
+                    .thenAccept(delta -> transaction.add(cluster.findKey(1, "credit"), delta)));
+    runPayments(50);
+    cluster.getNetwork().isolateServer(cluster.getLeaderId(3));
+    runPayments(500);
+    amount.complete(1L);
+    runPayments(500);
+
+    assertThat(payment).isCompleted();
+  }
+
+  @Test
   void shortPauseCausesNoElectionBeforeTheDetectorHasLearned() {
     runPayments(15_000);
     assertShortPauseCausesNoElection();

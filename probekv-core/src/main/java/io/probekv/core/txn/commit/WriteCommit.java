@@ -279,7 +279,10 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
         return false;
       }
       if (link.isSuspected()) {
-        if (link.isUnavailable()) {
+        // No call exists yet whose timeout would send the client to another server.
+        if (link.isUnavailable()
+            || (transaction.getOptions().idempotent()
+                && context.loop().getPeerMonitor().isIsolated())) {
           transaction.abortAsUnreachable(shardId);
         }
         return false;
