@@ -34,7 +34,7 @@ public final class StripeHints {
   private static final long LEASE_MS_PER_SERVER = 50;
 
   private static final long RENEWAL_RETRY_MS = 250;
-  private static final int MAX_PREFETCHED_WRITES = 16;
+  
 
   /** Bounds the search for a participant that has a stripe. */
   private static final int MAX_CANDIDATE_SHARDS = 4;
@@ -127,16 +127,11 @@ public final class StripeHints {
     return filter.mayContainHash(keyHash);
   }
 
-  /** Loads the hints for {@code writes} into the CPU's cache, and returns a meaningless sum. */
-  public int prefetchHints(WriteList writes) {
-    int sum = 0;
-    for (int i = 0; i < Math.min(writes.size(), MAX_PREFETCHED_WRITES); i++) {
-      int hash = writes.getKeyHash(i);
-      Hint hint = mayHaveHint(hash) ? hintsByKeyHash.get(hash) : null;
-      sum += hint == null ? 0 : hint.key.getKeyLength();
-    }
-    return sum;
-  }
+/** Loads the hint for {@code keyHash} into the CPU's cache, and returns a meaningless number. */
+public int prefetchHint(int keyHash) {
+  Hint hint = mayHaveHint(keyHash) ? hintsByKeyHash.get(keyHash) : null;
+  return hint == null ? 0 : hint.key.getKeyLength();
+}
 
   /** Returns whether {@code key} may be a striped counter. */
   public boolean hasHint(KeyView key) {

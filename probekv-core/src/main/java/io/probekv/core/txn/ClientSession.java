@@ -1,5 +1,6 @@
 package io.probekv.core.txn;
 
+import io.probekv.protocol.Write;
 import io.probekv.core.txn.commit.CommitSequence;
 import io.probekv.core.txn.lifecycle.ClientOrigin;
 import io.probekv.core.txn.lifecycle.CoordinatorOperation;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates each request of one client connection, and starts its operation. */
 public final class ClientSession extends Session {
+private static final int MAX_PREFETCHED_WRITES = 16;
+
   private static final Reply.Failure ROLLED_BACK =
       Reply.Failure.of(ErrorCode.ERR, "the transaction was rolled back");
 
@@ -71,11 +74,25 @@ public final class ClientSession extends Session {
     }
     touchedSum = prefetcher.prefetchTransactions();
     for (int i = 0; i < requests.size(); i++) {
-      if (requests.get(i) instanceof TxnRequest.Commit commit) {
-        touchedSum += context.stripeHints().prefetchHints(commit.writes());
+      touchedSum += prefetchHints(requests.get(i));
+    }
+  }
+
+private int prefetchHints(Object request) {
+  int sum = 0;
+  if (request instanceof TxnRequest.Commit commit) {
+    for (int i = 0; i < Math.min(commit.writes().size(), MAX_PREFETCHED_WRITES); i++) {
+      sum += context.stripeHints().prefetchHint(commit.writes().getKeyHash(i));
+    }
+  } else if (request instanceof TxnRequest.Execute execute) {
+    for (int i = 0; i < Math.min(execute.operations().size(), MAX_PREFETCHED_WRITES); i++) {
+      if (execute.operations().get(i) instanceof Write.Add add) {
+        sum += context.stripeHints().prefetchHint(add.key().hashCode());
       }
     }
   }
+  return sum;
+}
 
   /** Handles a client's request, or a step of an {@link Execution}, and replies to {@code sink}. */
   void handleRequest(long requestId, TxnRequest request, ReplySink sink) {

@@ -154,14 +154,16 @@ public final class Coordinator {
             "server " + context.loop().getServerId() + " " + description));
   }
 
-  /** Loads what the votes among {@code items} will access into the CPU's cache. */
+  /** Loads what the votes and snapshot reads among {@code items} will access into the CPU's cache. */
   public void prefetchMessages(List<?> items) {
     TransactionPrefetcher prefetcher = null;
     for (int i = 0; i < items.size(); i++) {
       // Most grants follow their requests within one turn.
-      if (items.get(i) instanceof CoordinatorMessage.Voted voted) {
+      TxnId txnId = items.get(i) instanceof CoordinatorMessage.Voted voted ? voted.txnId()
+ : items.get(i) instanceof CoordinatorMessage.Completed completed ? completed.txnId() : null;
+if (txnId != null) {
         prefetcher = prefetcher == null ? new TransactionPrefetcher(items.size() - i) : prefetcher;
-        prefetcher.addTransaction(table.findTransaction(voted.txnId()));
+        prefetcher.addTransaction(table.findTransaction(txnId));
       }
     }
     touchedSum = prefetcher == null ? 0 : prefetcher.prefetchTransactions();

@@ -36,7 +36,8 @@ public final class CommandPrefetcher {
 
   /** Passes the writes that are not applied yet to {@code keys}. Returns a meaningless sum. */
   public int prefetchPrepares(KeyPrefetcher keys) {
-    for (int i = 0; i < decidedCount; i++) {
+    int loggedCount = prepareCount;
+for (int i = 0; i < decidedCount; i++) {
       if (!decided[i].isDecided()) {
         addPrepare(decided[i].prepare);
       }
@@ -49,7 +50,12 @@ public final class CommandPrefetcher {
       sum += prepares[i].writes().prefetchBytes();
     }
     for (int i = 0; i < prepareCount; i++) {
-      keys.addWrites(prepares[i].writes());
+      if (i < loggedCount && !prepares[i].isCommit()) {
+// Until its outcome, only its counters are looked up.
+keys.addCounters(prepares[i].writes());
+} else {
+keys.addWrites(prepares[i].writes());
+}
     }
     return sum;
   }
