@@ -4,7 +4,6 @@ import io.probekv.protocol.LockMode;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The holds of one lock in grant order, and the rule for which of them can coexist. */
@@ -23,7 +22,7 @@ public abstract class HoldList {
   private @Nullable Escrow escrow;
 
   /** Null unless many owners with many holds have shared the lock. */
-  private @Nullable Map<LockOwner, Hold> holdsByOwner;
+  private @Nullable IdentityHashMap<LockOwner, Hold> holdsByOwner;
 
   HoldList() {}
 
@@ -168,7 +167,7 @@ public abstract class HoldList {
     return escrow;
   }
 
-  private Map<LockOwner, Hold> getOrBuildIndex() {
+  private IdentityHashMap<LockOwner, Hold> getOrBuildIndex() {
     if (holdsByOwner == null) {
       holdsByOwner = new IdentityHashMap<>();
       for (Hold hold = firstHold; hold != null; hold = hold.next) {

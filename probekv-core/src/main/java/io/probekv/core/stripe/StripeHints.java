@@ -34,7 +34,6 @@ public final class StripeHints {
   private static final long LEASE_MS_PER_SERVER = 50;
 
   private static final long RENEWAL_RETRY_MS = 250;
-  
 
   /** Bounds the search for a participant that has a stripe. */
   private static final int MAX_CANDIDATE_SHARDS = 4;
@@ -127,11 +126,11 @@ public final class StripeHints {
     return filter.mayContainHash(keyHash);
   }
 
-/** Loads the hint for {@code keyHash} into the CPU's cache, and returns a meaningless number. */
-public int prefetchHint(int keyHash) {
-  Hint hint = mayHaveHint(keyHash) ? hintsByKeyHash.get(keyHash) : null;
-  return hint == null ? 0 : hint.key.getKeyLength();
-}
+  /** Loads the hint for {@code keyHash} into the CPU's cache, and returns a meaningless number. */
+  public int prefetchHint(int keyHash) {
+    Hint hint = mayHaveHint(keyHash) ? hintsByKeyHash.get(keyHash) : null;
+    return hint == null ? 0 : hint.key.getKeyLength();
+  }
 
   /** Returns whether {@code key} may be a striped counter. */
   public boolean hasHint(KeyView key) {

@@ -1,6 +1,5 @@
 package io.probekv.core.txn;
 
-import io.probekv.protocol.Write;
 import io.probekv.core.txn.commit.CommitSequence;
 import io.probekv.core.txn.lifecycle.ClientOrigin;
 import io.probekv.core.txn.lifecycle.CoordinatorOperation;
@@ -17,6 +16,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.OperationDigest;
+import io.probekv.protocol.Write;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnReply;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates each request of one client connection, and starts its operation. */
 public final class ClientSession extends Session {
-private static final int MAX_PREFETCHED_WRITES = 16;
+  private static final int MAX_PREFETCHED_WRITES = 16;
 
   private static final Reply.Failure ROLLED_BACK =
       Reply.Failure.of(ErrorCode.ERR, "the transaction was rolled back");
@@ -78,21 +78,21 @@ private static final int MAX_PREFETCHED_WRITES = 16;
     }
   }
 
-private int prefetchHints(Object request) {
-  int sum = 0;
-  if (request instanceof TxnRequest.Commit commit) {
-    for (int i = 0; i < Math.min(commit.writes().size(), MAX_PREFETCHED_WRITES); i++) {
-      sum += context.stripeHints().prefetchHint(commit.writes().getKeyHash(i));
-    }
-  } else if (request instanceof TxnRequest.Execute execute) {
-    for (int i = 0; i < Math.min(execute.operations().size(), MAX_PREFETCHED_WRITES); i++) {
-      if (execute.operations().get(i) instanceof Write.Add add) {
-        sum += context.stripeHints().prefetchHint(add.key().hashCode());
+  private int prefetchHints(Object request) {
+    int sum = 0;
+    if (request instanceof TxnRequest.Commit commit) {
+      for (int i = 0; i < Math.min(commit.writes().size(), MAX_PREFETCHED_WRITES); i++) {
+        sum += context.stripeHints().prefetchHint(commit.writes().getKeyHash(i));
+      }
+    } else if (request instanceof TxnRequest.Execute execute) {
+      for (int i = 0; i < Math.min(execute.operations().size(), MAX_PREFETCHED_WRITES); i++) {
+        if (execute.operations().get(i) instanceof Write.Add add) {
+          sum += context.stripeHints().prefetchHint(add.key().hashCode());
+        }
       }
     }
+    return sum;
   }
-  return sum;
-}
 
   /** Handles a client's request, or a step of an {@link Execution}, and replies to {@code sink}. */
   void handleRequest(long requestId, TxnRequest request, ReplySink sink) {

@@ -154,14 +154,20 @@ public final class Coordinator {
             "server " + context.loop().getServerId() + " " + description));
   }
 
-  /** Loads what the votes and snapshot reads among {@code items} will access into the CPU's cache. */
+  /**
+   * Loads what the votes and snapshot reads among {@code items} will access into the CPU's cache.
+   */
   public void prefetchMessages(List<?> items) {
     TransactionPrefetcher prefetcher = null;
     for (int i = 0; i < items.size(); i++) {
       // Most grants follow their requests within one turn.
-      TxnId txnId = items.get(i) instanceof CoordinatorMessage.Voted voted ? voted.txnId()
- : items.get(i) instanceof CoordinatorMessage.Completed completed ? completed.txnId() : null;
-if (txnId != null) {
+      TxnId txnId =
+          items.get(i) instanceof CoordinatorMessage.Voted voted
+              ? voted.txnId()
+              : items.get(i) instanceof CoordinatorMessage.Completed completed
+                  ? completed.txnId()
+                  : null;
+      if (txnId != null) {
         prefetcher = prefetcher == null ? new TransactionPrefetcher(items.size() - i) : prefetcher;
         prefetcher.addTransaction(table.findTransaction(txnId));
       }

@@ -51,13 +51,13 @@ public final class KeyPrefetcher {
     }
   }
 
-/** Adds only the keys that {@code writes} add to. */
-public void addCounters(WriteList writes) {
-  for (int i = 0; i < writes.size() && keyCount < MAX_KEY_COUNT; i++) {
-    hashes[keyCount] = writes.getKeyHash(i);
-    keyCount += writes.locksAsAdd(i) ? 1 : 0;
+  /** Adds only the keys that {@code writes} add to. */
+  public void addCounters(WriteList writes) {
+    for (int i = 0; i < writes.size() && keyCount < MAX_KEY_COUNT; i++) {
+      hashes[keyCount] = writes.getKeyHash(i);
+      keyCount += writes.locksAsAdd(i) ? 1 : 0;
+    }
   }
-}
 
   /** Loads the entries of the added keys, and ends the batch. Returns a meaningless sum. */
   public int prefetchKeys() {

@@ -37,7 +37,7 @@ public final class CommandPrefetcher {
   /** Passes the writes that are not applied yet to {@code keys}. Returns a meaningless sum. */
   public int prefetchPrepares(KeyPrefetcher keys) {
     int loggedCount = prepareCount;
-for (int i = 0; i < decidedCount; i++) {
+    for (int i = 0; i < decidedCount; i++) {
       if (!decided[i].isDecided()) {
         addPrepare(decided[i].prepare);
       }
@@ -51,11 +51,11 @@ for (int i = 0; i < decidedCount; i++) {
     }
     for (int i = 0; i < prepareCount; i++) {
       if (i < loggedCount && !prepares[i].isCommit()) {
-// Until its outcome, only its counters are looked up.
-keys.addCounters(prepares[i].writes());
-} else {
-keys.addWrites(prepares[i].writes());
-}
+        // Until its outcome, only its counters are looked up.
+        keys.addCounters(prepares[i].writes());
+      } else {
+        keys.addWrites(prepares[i].writes());
+      }
     }
     return sum;
   }
