@@ -216,7 +216,7 @@ final class KeyFilter {
     Section newest = sections.get(getSectionIndex(fingerprint));
     Section complete = completeSections.get(getSectionIndex(fingerprint));
     boolean isNew = addToSection(newest, fingerprint);
-    return complete == null || complete == newest ? isNew : addToSection(complete, fingerprint);
+    return (complete == null || complete == newest) ? isNew : addToSection(complete, fingerprint);
   }
 
   private boolean addToSection(Section section, long fingerprint) {
