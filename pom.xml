@@ -14,6 +14,7 @@
     <module>probekv-transport</module>
     <module>probekv-client</module>
     <module>probekv-server</module>
+    <module>probekv-backup</module>
     <module>probekv-bench</module>
     <module>probekv-cli</module>
     <module>probekv-sim</module>
@@ -98,6 +99,11 @@
       </dependency>
       <dependency>
         <groupId>io.probekv</groupId>
+        <artifactId>probekv-backup</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.probekv</groupId>
         <artifactId>probekv-bench</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -125,6 +131,18 @@
         <groupId>org.postgresql</groupId>
         <artifactId>postgresql</artifactId>
         <version>42.7.15</version>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>bom</artifactId>
+        <version>2.59.7</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>com.google.crypto.tink</groupId>
+        <artifactId>tink</artifactId>
+        <version>1.24.0</version>
       </dependency>
       <dependency>
         <groupId>com.github.luben</groupId>

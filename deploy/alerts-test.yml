@@ -31,6 +31,8 @@ tests:
         values: 0.1x20 120x20
       - series: 'probekv_standby_lag_seconds{job="probekv"}'
         values: 0.3x20 30x20
+      - series: 'probekv_backup_jobs_failed_total{job="probekv"}'
+        values: 0x20 1x20
       - series: 'probekv_snapshots_dropped_total{job="probekv"}'
         values: 0x20 1x20
       - series: 'probekv_credentials_refused{job="probekv"}'
@@ -74,6 +76,7 @@ tests:
           - {labels: '{alertname="ProbeKvDiskAlmostFull"}', value: 1}
           - {labels: '{alertname="ProbeKvDiskFull"}', value: 1}
           - {labels: '{alertname="ProbeKvFeedLag"}', value: 1}
+          - {labels: '{alertname="ProbeKvBackupJobFailed"}', value: 1}
           - {labels: '{alertname="ProbeKvStandbyLag"}', value: 1}
           - {labels: '{alertname="ProbeKvSnapshotDropped"}', value: 1}
           - {labels: '{alertname="ProbeKvCertificateExpiring"}', value: 1}

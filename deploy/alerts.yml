@@ -122,6 +122,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A named snapshot was dropped before its expiry; 'probekv snapshot list' has the cause."
+      - alert: ProbeKvBackupJobFailed
+        expr: increase(probekv_backup_jobs_failed_total[1h]) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations:
+          summary: "A backup, restore or verification in S3 has failed; 'probekv backup-jobs' has the cause."
       - alert: ProbeKvCertificateExpiring
         expr: probekv_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 0m

@@ -23,8 +23,8 @@
       <artifactId>probekv-bench</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.github.luben</groupId>
-      <artifactId>zstd-jni</artifactId>
+      <groupId>io.probekv</groupId>
+      <artifactId>probekv-backup</artifactId>
     </dependency>
   </dependencies>
 

@@ -9,7 +9,7 @@ import ssl
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, Self
@@ -31,6 +31,18 @@ class CommandProcess(subprocess.Popen[bytes]):
 
     def read_output(self) -> str:
         return self.output_path.read_text(errors="replace").strip()
+
+    def kill_when(self, condition: Callable[[], object], description: str) -> None:
+        """Runs the process in steps of 20 ms, so that it cannot finish while condition is being checked."""
+
+        def run_step() -> object:
+            self.send_signal(signal.SIGCONT)
+            time.sleep(0.02)
+            self.send_signal(signal.SIGSTOP)
+            return condition()
+
+        require_setup(wait_until(run_step, 120, interval_seconds=0), f"timeout while waiting for {description}")
+        self.kill()
 
 
 def parse_status(output: str) -> Any:

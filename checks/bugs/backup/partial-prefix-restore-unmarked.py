@@ -8,7 +8,7 @@ from pathlib import Path
 
 from checks.harness.local_cluster import LocalCluster
 from checks.harness.resp import Connection
-from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
+from checks.harness.script import IS_CONTROL, run_script
 
 KEYS = [f"account:{index}" for index in range(20_000)]
 
@@ -23,8 +23,7 @@ def check_promise():
             client.call_until_success("DEL", *KEYS[start:start + 1000])
         backup = source.start_continuous_backup(directory)
         first_run = source.start_command("restore", "--connect", source.addresses, "--threads", 1, file)
-        wait_or_fail(lambda: client.call_until_success("EXISTS", *KEYS[:1000]) > 0, 60, "the first restored key")
-        first_run.kill()
+        first_run.kill_when(lambda: client.call_until_success("EXISTS", *KEYS[:1000]) > 0, "the first restored key")
         backup.terminate()
         backup.wait(30)
         target.run_command("restore", "--connect", target.addresses, "--allow-partial", directory,

@@ -4,6 +4,7 @@ module io.probekv.protocol {
   requires transitive org.jspecify;
 
   exports io.probekv.protocol;
+  exports io.probekv.protocol.backup;
   exports io.probekv.protocol.client;
   exports io.probekv.protocol.cluster;
   exports io.probekv.protocol.control;

@@ -1,5 +1,7 @@
 package io.probekv.cli;
 
+import io.probekv.cli.backup.BackupJobsCommand;
+
 import io.probekv.cli.admin.AcceptLossCommand;
 import io.probekv.cli.admin.DrainCommand;
 import io.probekv.cli.admin.InitCommand;
@@ -73,6 +75,7 @@ public final class Main {
             BackupCommand.class,
             VerifyBackupCommand.class,
             RestoreCommand.class,
+            BackupJobsCommand.class,
             HelpCommand.class));
   }
 }

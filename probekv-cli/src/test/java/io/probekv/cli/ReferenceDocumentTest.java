@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 final class ReferenceDocumentTest {
-  private static final Pattern OPTION = Pattern.compile("--[a-z-]+");
+  private static final Pattern OPTION = Pattern.compile("--[a-z0-9-]+");
 
   @ParameterizedTest
   @ValueSource(strings = {"server", "cluster start"})

@@ -1,5 +1,6 @@
 package io.probekv.client;
 
+
 import io.probekv.client.internal.FeedTransport;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.ClusterReply;
@@ -96,6 +97,11 @@ final class LoopFeedTransport implements FeedTransport {
   @Override
   public void sendRequest(Connection connection, Request request, Consumer<Reply> onReply) {
     connection.send(request, true, reply -> guardTask(() -> onReply.accept(reply)).run());
+  }
+
+  @Override
+  public CompletableFuture<Reply> callCluster(ClusterRequest request) {
+    return new ClusterCalls(loop).sendRequest(random -> request);
   }
 
   private Runnable guardTask(Runnable task) {

@@ -83,7 +83,7 @@ final class LayeringTest {
   void modulesDependOnlyOnLowerLayers() {
     var layers = layeredArchitecture().consideringOnlyDependenciesInLayers();
     for (String name :
-        List.of("protocol", "core", "resp", "transport", "client", "server", "bench", "cli")) {
+        List.of("protocol", "core", "resp", "transport", "client", "server", "backup", "bench", "cli")) {
       layers = layers.layer(name).definedBy("io.probekv." + name + "..");
     }
     layers
@@ -99,6 +99,8 @@ final class LayeringTest {
         .mayOnlyAccessLayers("protocol", "transport")
         .whereLayer("server")
         .mayOnlyAccessLayers("protocol", "core", "resp", "transport", "client")
+        .whereLayer("backup")
+.mayOnlyAccessLayers("protocol", "transport", "client", "server")
         .whereLayer("bench")
         .mayOnlyAccessLayers("protocol", "transport", "client")
         .check(CLASSES);

@@ -1,6 +1,11 @@
 package io.probekv.process;
 
+import io.probekv.backup.PausedRestore;
+import io.probekv.client.ProbeKvException;
+import java.util.concurrent.CancellationException;
+
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.probekv.cli.Main;
@@ -36,24 +41,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 
-/** A restore succeeds only if the cluster then equals the backup, and it replaces no key. */
+/** A restore succeeds only if the cluster then equals the backup, so it refuses other writers. */
 @Timeout(120)
 final class RestoreProcessTest {
-  /** In scan order, over two shards: a lock on the last key blocks one of two batches. */
+  /** In scan order, over two shards. */
   private static final List<Key> KEYS =
       IntStream.range(0, 100).mapToObj(index -> Key.of("account:" + index)).sorted().toList();
 
   private static final Key FIRST_KEY = KEYS.get(0);
   private static final Key LAST_KEY = KEYS.get(KEYS.size() - 1);
 
-  /** These share the first batch with {@link #FIRST_KEY}. */
-  private static final Key EXPIRING_KEY = Key.of("{" + FIRST_KEY + "}:expiring");
+  private static final TransactionOptions ONE_ATTEMPT = TransactionOptions.DEFAULT.withMaxAttempts(1);
 
-  private static final Key SHORT_LIVED_KEY = Key.of("{" + FIRST_KEY + "}:short-lived");
-  private static final long TTL_MS = 3_600_000;
-  private static final long SHORT_TTL_MS = 3000;
-
-  @TempDir static Path directory;
+@TempDir static Path directory;
   private static LocalCluster cluster;
   private static ProbeKvClient client;
   private static Path backupFile;
@@ -125,268 +125,22 @@ final class RestoreProcessTest {
     assertThat(List.of(readBalance(FIRST_KEY), readBalance(LAST_KEY))).containsExactly(95L, 0L);
   }
 
-  @Test
-  void killedRestoreResumesOnlyWithItsOwnFileAndWithoutOtherWrites() throws Exception {
-    killRestoreAfterFirstBatch(backupFile);
-    assertThat(runRestore().assertExitCode(1).errors()).contains("--resume");
-    String otherFile = "src/test/resources/format-v1/cluster.backup";
-    assertThat(runCommand("restore", "--resume", otherFile).assertExitCode(1).errors())
-        .contains("not empty");
-    Path partialBackup = directory.resolve("partial.backup");
-    assertThat(runCommand("backup", partialBackup.toString()).assertExitCode(1).errors())
-        .contains("incomplete restore");
-    assertThat(Files.exists(partialBackup)).isFalse();
-
-    Write restoreFirstKey = new Write.Put(FIRST_KEY, Decimals.formatLong(100), 0);
-    assertResumeRefusedAfter(createAdd(FIRST_KEY, 1), restoreFirstKey);
-    assertResumeRefusedAfter(new Write.Delete(FIRST_KEY), restoreFirstKey);
-    assertResumeRefusedAfter(createAdd(LAST_KEY, 1), new Write.Delete(LAST_KEY));
-    assertResumeRefusedAfter(createAdd(Key.of("new"), 1), new Write.Delete(Key.of("new")));
-
-    assertUndoneDeleteRefusedAndDeleteCursor(backupFile);
-    runRestore("--resume").assertExitCode(0);
-    assertClusterEqualsBackup();
-  }
-
-  @Test
-  void writeDuringRestoreIsKeptAndFailsTheRestore() {
-    CompletableFuture<CommandResult> restore;
-    try (Transaction application = client.beginTransaction()) {
-      application.getForUpdate(LAST_KEY);
-      restore = CompletableFuture.supplyAsync(RestoreProcessTest::runRestore);
-      waitUntilFirstBatchCommits(application);
-      application.add(FIRST_KEY, -5);
-      application.add(LAST_KEY, 5);
-      application.commit();
-    }
-    assertThat(restore.join().assertExitCode(1).errors()).contains(FIRST_KEY + " was written");
-    assertThat(List.of(readBalance(FIRST_KEY), readBalance(LAST_KEY))).containsExactly(95L, 5L);
-  }
-
-  @Test
-  void deletedKeyOrChangedTtlFailsTheRestore() {
-    Path file = takeBackupWith("running.backup", createPut(EXPIRING_KEY, TTL_MS));
-    for (Write write : listExpiringKeyChanges()) {
-      deleteAllKeys();
-      CompletableFuture<CommandResult> restore;
-      try (Transaction application = client.beginTransaction()) {
-        application.getForUpdate(LAST_KEY);
-        restore = CompletableFuture.supplyAsync(() -> runCommand("restore", file.toString()));
-        waitUntilFirstBatchCommits(application);
-        application.write(write);
-        application.commit();
-      }
-      assertThat(restore.join().assertExitCode(1).errors()).contains(EXPIRING_KEY + " was");
-    }
-  }
-
-  @Test
-  void resumeToleratesExpiryButNoDeletedKeyOrChangedTtl() throws Exception {
-    Path file =
-        takeBackupWith(
-            "resumed.backup",
-            createPut(EXPIRING_KEY, TTL_MS),
-            createPut(SHORT_LIVED_KEY, SHORT_TTL_MS));
-    killRestoreAfterFirstBatch(file);
-    await().until(() -> client.get(SHORT_LIVED_KEY.toString()) == null);
-    client.write(List.of(new Write.Delete(EXPIRING_KEY)));
-    client.write(List.of(createPut(EXPIRING_KEY, TTL_MS)));
-    // With the cursor, a delete in the feed would cause every later refusal, whatever the TTL.
-    assertUndoneDeleteRefusedAndDeleteCursor(file);
-    for (Write write : listExpiringKeyChanges()) {
-      client.write(List.of(write));
-      assertThat(runCommand("restore", "--resume", file.toString()).assertExitCode(1).errors())
-          .contains("since the restore started");
-    }
-    client.write(List.of(createPut(EXPIRING_KEY, TTL_MS)));
-    runCommand("restore", "--resume", file.toString()).assertExitCode(0);
-    assertThat(scanEntries())
-        .extracting(ScanEntry::key)
-        .filteredOn(key -> !key.equals(SHORT_LIVED_KEY) && !KEYS.contains(key))
-        .containsExactly(EXPIRING_KEY);
-  }
-
-  @Test
-  void deleteOfAKeyThatIsNotLoadedIsKeptByARunAndItsResumption() throws Exception {
-    CompletableFuture<CommandResult> restore;
-    try (Transaction application = client.beginTransaction()) {
-      application.getForUpdate(LAST_KEY);
-      restore = CompletableFuture.supplyAsync(RestoreProcessTest::runRestore);
-      waitUntilFirstBatchCommits(application);
-      application.write(new Write.Delete(LAST_KEY));
-      application.commit();
-    }
-    assertThat(restore.join().assertExitCode(1).errors()).contains(LAST_KEY + " was written");
-    assertThat(runRestore("--resume").assertExitCode(1).errors())
-        .contains(LAST_KEY + " was written");
-    assertThat(client.get(LAST_KEY.toString())).isNull();
-
-    client.getFeedAdmin().setRetention(Duration.ZERO, /* endsLeases= */ true);
-    assertThat(runRestore("--resume").assertExitCode(1).errors())
-        .contains("no longer shows", ":cursor");
-    assertThat(client.get(LAST_KEY.toString())).isNull();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"", "account:"})
-  void expiredWriteToAKeyThatIsNotLoadedFailsTheResumption(String prefix) throws Exception {
-    killRestoreAfterFirstBatch(backupFile, "--prefix", prefix);
-    client.write(List.of(createPut(LAST_KEY, 1)));
-    await().until(() -> client.get(LAST_KEY.toString()) == null);
-
-    assertThat(runRestore("--resume", "--prefix", prefix).assertExitCode(1).errors())
-        .contains(LAST_KEY + " was written");
-    assertThat(client.get(LAST_KEY.toString())).isNull();
-  }
-
-  @Test
-  void resumptionWithAPrefixAcceptsTheEarlierRunsCommitsAndWritesToOtherKeys() throws Exception {
-    killRestoreAfterFirstBatch(backupFile, "--prefix", "account:");
-    client.write(List.of(createPut(Key.of("other"), 0)));
-    client.write(List.of(new Write.Delete(Key.of("other"))));
-
-    runRestore("--resume", "--prefix", "account:").assertExitCode(0);
-    assertClusterEqualsBackup();
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void plainDeleteOfAKeyThatIsNotLoadedFailsTheResumption(boolean usesExpire) throws Exception {
-    killRestoreAfterFirstBatch(backupFile);
+  void plainDeleteOfAKeyThatIsNotLoadedIsRefused(boolean usesExpire) {
+    interruptRestore("");
     try (Jedis jedis = new Jedis(HostAndPort.from(cluster.getServer(1).respAddress()))) {
       String key = LAST_KEY.toString();
-      assertThat(usesExpire ? jedis.expire(key, 0) : jedis.del(key)).isZero();
-    }
-
-    assertThat(runRestore("--resume").assertExitCode(1).errors())
-        .contains(LAST_KEY + " was written");
-    assertThat(client.get(LAST_KEY.toString())).isNull();
-  }
-
-  @Test
-  void resumptionHoldsTheLeaseWhileItVerifiesTheBackup(@TempDir Path copy) throws Exception {
-    killRestoreAfterFirstBatch(backupFile);
-    client.getFeedAdmin().setRetention(Duration.ofHours(1), /* endsLeases= */ true);
-    Files.copy(backupFile, copy.resolve("0000000001.backup"));
-    // The verification blocks until this FIFO has had a writer.
-    Path manifest = copy.resolve("manifest");
-    assertThat(new ProcessBuilder("mkfifo", manifest.toString()).start().waitFor()).isZero();
-    CompletableFuture<CommandResult> restore =
-        CompletableFuture.supplyAsync(() -> runCommand("restore", "--resume", copy.toString()));
-    try {
-      await().atMost(Duration.ofSeconds(25)).until(() -> countLeases() == 1);
-    } finally {
-      Files.newOutputStream(manifest).close();
-      restore.join();
-      client.getFeedAdmin().setRetention(Duration.ZERO);
-    }
-    restore.join().assertExitCode(0);
-    assertClusterEqualsBackup();
-  }
-
-  @Test
-  void killedResumptionLeavesNoLeaseOfItsOwn() throws Exception {
-    client.getFeedAdmin().setRetention(Duration.ZERO, /* endsLeases= */ true);
-    killRestoreAfterFirstBatch(backupFile);
-    Key runKey = findMarkerKey(":run");
-    try (Transaction blocker = client.beginTransaction()) {
-      // The run has taken the lease, and has not stored its id.
-      blocker.getForUpdate(runKey);
-      Process restore = createProcess("restore", backupFile.toString(), "--resume").start();
-      try {
-        waitUntilLockHasWaiter(blocker, runKey);
-      } finally {
-        restore.destroyForcibly().waitFor();
-      }
+      assertThatThrownBy(() -> assertThat(usesExpire ? jedis.expire(key, 0) : jedis.del(key)).isZero()).hasMessageContaining("a restore is incomplete");
     }
 
     runRestore("--resume").assertExitCode(0);
-    assertThat(countLeases()).isZero();
-  }
-
-  private static int countLeases() {
-    return client.getFeedAdmin().fetchSummary().leaseCount();
-  }
-
-  private static Key findMarkerKey(String suffix) {
-    return scanEntries().stream()
-        .map(ScanEntry::key)
-        .filter(key -> key.toString().endsWith(suffix))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  @Test
-  void lockedKeyDelaysNoOtherRange() {
-    CompletableFuture<CommandResult> restore;
-    try (Transaction blocker = client.beginTransaction()) {
-      blocker.getForUpdate(LAST_KEY);
-      restore = CompletableFuture.supplyAsync(RestoreProcessTest::runRestore);
-      await()
-          .atMost(Duration.ofSeconds(25))
-          .until(
-              () ->
-                  KEYS.stream()
-                      .filter(key -> key.getSlot() >> 8 != LAST_KEY.getSlot() >> 8)
-                      .allMatch(key -> readBalance(key) == 100));
-    }
-    restore.join().assertExitCode(0);
-  }
-
-  @Test
-  void resumeDoesNotWriteALoadedKeyAgain() throws Exception {
-    Path file = takeBackupWith("deleted.backup", createPut(SHORT_LIVED_KEY, 4 * SHORT_TTL_MS));
-    killRestoreAfterFirstBatch(file);
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(() -> client.get(SHORT_LIVED_KEY.toString()) == null);
-    runCommand("restore", "--resume", file.toString()).assertExitCode(0);
-    assertClusterEqualsBackup();
-  }
-
-  @Test
-  void writeAfterTheComparisonFailsTheRestore() throws Exception {
-    killRestoreAfterFirstBatch(backupFile);
-    Key startTimeKey = findMarkerKey(":start-time");
-    CompletableFuture<CommandResult> restore;
-    try (Transaction application = client.beginTransaction()) {
-      // Only the deletion of the marker, which follows the comparison, waits for this lock.
-      application.getForUpdate(startTimeKey);
-      restore = CompletableFuture.supplyAsync(() -> runRestore("--resume"));
-      waitUntilLockHasWaiter(application, startTimeKey);
-      application.add(FIRST_KEY, -5);
-      application.commit();
-    }
-    assertThat(restore.join().assertExitCode(1).errors()).contains(FIRST_KEY + " was written");
-    assertThat(readBalance(FIRST_KEY)).isEqualTo(95);
-    String file = directory.resolve("failed.backup").toString();
-    assertThat(runCommand("backup", file).assertExitCode(1).errors())
-        .contains("incomplete restore");
-  }
-
-  private static void waitUntilLockHasWaiter(Transaction holder, Key key) {
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(
-            () -> {
-              holder.getForUpdate(key);
-              return hasLockWaiter(key);
-            });
-  }
-
-  private static boolean hasLockWaiter(Key key) {
-    try (ServerConnection connection = ServerConnection.open(cluster.getServer(1).address())) {
-      return connection
-          .call(new InspectRequest.GetLocks(1), InspectReply.Locks.class)
-          .locks()
-          .stream()
-          .anyMatch(lock -> lock.key().equals(key) && lock.waiterCount() > 0);
-    }
-  }
+ assertClusterEqualsBackup();
+}
 
   @Test
   void continuousBackupKeepsADirectoryThatItCannotContinue(@TempDir Path copy) throws Exception {
-    Path source = Path.of("../probekv-cli/src/test/resources/format-3");
+    Path source = Path.of("../probekv-backup/src/test/resources/format-3");
     List<String> fileNames = List.of("manifest", "0000000001.backup");
     for (String name : fileNames) {
       Files.copy(source.resolve(name), copy.resolve(name));
@@ -399,23 +153,96 @@ final class RestoreProcessTest {
   }
 
   @Test
-  void resumeNamesTheReleaseOfAMarkerWithoutARunId() throws Exception {
-    killRestoreAfterFirstBatch(backupFile);
-    deleteMarkerKey(":run");
-    assertThat(runRestore("--resume").assertExitCode(1).errors()).contains("release 1.0.0");
+  void everyOtherWriteIsRefusedFromTheFirstKeyUntilTheRestoreSucceeds() throws Exception {
+    try (Transaction earlier = client.beginTransaction()) {
+      earlier.getForUpdate(LAST_KEY);
+      earlier.put(LAST_KEY, new byte[1]);
+      runPausedRestore(
+          "",
+          () -> {
+            assertThat(List.of(readBalance(FIRST_KEY), readBalance(LAST_KEY))).containsExactly(100L, 0L);
+            assertWritesRefused();
+            assertThatThrownBy(earlier::commit).isInstanceOf(ProbeKvException.class);
+          });
+    }
+
+    assertClusterEqualsBackup();
+    client.write(List.of(createAdd(LAST_KEY, 1)));
+    assertThat(client.getFeedAdmin().fetchSummary().leaseCount()).isZero();
+  }
+
+  @Test
+  void interruptedRestoreRefusesWritesAndResumesOnlyWithItsOwnBackup() {
+    Path otherFile = takeBackupWith("other.backup", createAdd(FIRST_KEY, 1));
+    interruptRestore("");
+
+    assertWritesRefused();
+    assertThat(runRestore().assertExitCode(1).errors()).contains("not empty", "--resume");
+    assertThat(runCommand("restore", "--resume", otherFile.toString()).assertExitCode(1).errors()).contains("same backup");
+    assertThat(runRestore("--resume", "--prefix", "account:1").assertExitCode(1).errors()).contains("same backup");
+    assertThat(runCommand("backup", directory.resolve("partial.backup").toString()).assertExitCode(1).errors()).contains("incomplete restore");
+
+    assertThat(runRestore("--resume").assertExitCode(0).output()).contains("Restored 100 keys");
+    assertClusterEqualsBackup();
+  }
+
+  @Test
+  void supersededRunWritesNothingAfterItsSuccessorHasSucceeded() {
+    assertThatThrownBy(
+            () ->
+                runPausedRestore(
+                    "",
+                    () -> {
+                      runRestore("--resume").assertExitCode(0);
+                      client.write(List.of(new Write.Delete(LAST_KEY)));
+                    }))
+        .hasMessageContaining("another run has resumed or ended");
+
+    assertThat(describeEntries()).hasSize(KEYS.size() - 1);
+    client.write(List.of(createAdd(LAST_KEY, 100)));
+    assertClusterEqualsBackup();
+  }
+
+  @Test
+  void restoreOfAPrefixLeavesOtherKeysWritable() {
+    interruptRestore("account:");
+
+    assertWritesRefused();
+    client.write(List.of(createAdd(Key.of("other"), 1)));
+    runRestore("--resume", "--prefix", "account:").assertExitCode(0);
+    assertThat(describeEntries()).hasSize(KEYS.size() + 1).contains("other=1");
+  }
+
+  @Test
+  void cancelledRestoreAcceptsWritesAndCannotResume() {
+    interruptRestore("");
+
+    runCommand("restore", "--cancel").assertExitCode(0);
+
+    client.write(List.of(new Write.Delete(FIRST_KEY)));
+    assertThat(runRestore("--resume").assertExitCode(1).errors()).contains("not empty");
+    assertThat(runCommand("backup", directory.resolve("cancelled.backup").toString()).assertExitCode(1).errors()).contains("incomplete restore");
+    assertThat(runCommand("restore", "--cancel").assertExitCode(1).errors()).contains("no incomplete restore");
+  }
+
+  @Test
+  void keyThatIsWrittenDuringTheVerificationIsKeptAndFailsTheRestore() {
+    assertThatThrownBy(
+            () -> PausedRestore.runRestore(client, backupFile, "", () -> client.write(List.of(createAdd(LAST_KEY, 7))), () -> {}))
+        .hasMessageContaining("not empty");
+
+    client.write(List.of(createAdd(LAST_KEY, 1)));
+    assertThat(describeEntries()).containsExactly(LAST_KEY + "=8");
+  }
+
+  @Test
+  void serverWithoutAnEndpointRefusesAnObjectStore() {
+    assertThat(runCommand("backup", "s3://bucket/backup").assertExitCode(1).errors()).contains("without --s3-endpoint");
   }
 
   @Test
   void argumentThatTheLocaleCouldNotDecodeIsRefused() {
     assertThat(runRestore("--prefix", "m\uFFFD").assertExitCode(2).errors()).contains("locale");
-  }
-
-  private static List<Write> listExpiringKeyChanges() {
-    return List.of(
-        new Write.Delete(EXPIRING_KEY),
-        createPut(EXPIRING_KEY, TTL_MS / 2),
-        createPut(EXPIRING_KEY, TTL_MS * 2),
-        createPut(EXPIRING_KEY, 0));
   }
 
   /** Returns a backup of {@link #KEYS} and {@code writes}, and leaves the cluster empty. */
@@ -428,65 +255,12 @@ final class RestoreProcessTest {
     return file;
   }
 
-  private static void killRestoreAfterFirstBatch(Path file, String... options) throws Exception {
-    try (Transaction blocker = client.beginTransaction()) {
-      blocker.getForUpdate(LAST_KEY);
-      Process restore = createProcess("restore", file.toString(), options).start();
-      try {
-        waitUntilFirstBatchCommits(blocker);
-      } finally {
-        restore.destroyForcibly().waitFor();
-      }
-    }
-  }
-
   private static Write createPut(Key key, long ttlMs) {
     return new Write.Put(key, Decimals.formatLong(1), ttlMs);
   }
 
-  private static void assertResumeRefusedAfter(Write write, Write undo) {
-    client.write(List.of(write));
-    String runKey = findMarkerKey(":run").toString();
-    long earlierRunId = client.getLong(runKey);
-    List<String> expected = new ArrayList<>(describeEntries());
-    assertThat(runRestore("--resume").assertExitCode(1).errors())
-        .contains("since the restore started");
-    // It has stopped the earlier run before its comparison, and written nothing else.
-    long runId = client.getLong(runKey);
-    assertThat(runId).isNotEqualTo(earlierRunId);
-    expected.set(expected.indexOf(runKey + "=" + earlierRunId), runKey + "=" + runId);
-    assertThat(describeEntries()).isEqualTo(expected);
-    client.write(List.of(undo));
-  }
-
-  private static void assertUndoneDeleteRefusedAndDeleteCursor(Path file) {
-    assertThat(runCommand("restore", "--resume", file.toString()).assertExitCode(1).errors())
-        .contains("was written since the restore started");
-    deleteMarkerKey(":cursor");
-  }
-
-  private static void deleteMarkerKey(String suffix) {
-    client.write(
-        scanEntries().stream()
-            .map(ScanEntry::key)
-            .filter(key -> key.toString().endsWith(suffix))
-            .map(Write.Delete::new)
-            .toList());
-  }
-
   private static void assertClusterEqualsBackup() {
     assertThat(describeEntries()).isEqualTo(KEYS.stream().map(key -> key + "=100").toList());
-  }
-
-  private static void waitUntilFirstBatchCommits(Transaction blocker) {
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(
-            () -> {
-              // The read resets the blocker's idle timeout.
-              blocker.getForUpdate(LAST_KEY);
-              return readBalance(FIRST_KEY) == 100;
-            });
   }
 
   private static Write createAdd(Key key, long delta) {
@@ -536,5 +310,30 @@ final class RestoreProcessTest {
     builder.command().addAll(List.of(options));
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     return builder;
+  }
+
+  private static void runPausedRestore(String prefix, Runnable whileHalfLoaded) throws Exception {
+    PausedRestore.runRestore(client, backupFile, prefix, () -> {}, whileHalfLoaded);
+  }
+
+  private static void interruptRestore(String prefix) {
+    assertThatThrownBy(
+            () ->
+                runPausedRestore(
+                    prefix,
+                    () -> {
+                      throw new CancellationException();
+                    }))
+        .isInstanceOf(CancellationException.class);
+  }
+
+  /** The first key is loaded, and the last one is not. */
+  private static void assertWritesRefused() {
+    for (Key key : List.of(FIRST_KEY, LAST_KEY)) {
+      for (Write write : List.of(createPut(key, 0), createPut(key, 500), createAdd(key, 1), new Write.Delete(key))) {
+        assertThatThrownBy(() -> client.runTransactionWithoutResult(ONE_ATTEMPT, transaction -> transaction.write(write)))
+            .hasMessageContaining("a restore is incomplete");
+      }
+    }
   }
 }

@@ -1,5 +1,9 @@
 package io.probekv.server;
 
+import io.probekv.server.backup.BackupHost;
+import io.probekv.server.backup.BackupService;
+import java.util.Objects;
+
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.probekv.core.node.Node;
@@ -87,6 +91,9 @@ public final class Server {
   private final EventLoopGroup httpGroup = Sockets.createAuxiliaryGroup("http", 1);
   private volatile @Nullable ServerStorage storage;
   private volatile @Nullable Inspector inspector;
+
+  /** Only loop 0 uses it. */
+  private @Nullable BackupHost backupHost;
   private final AtomicInteger respConnectionCount = new AtomicInteger();
 
   /** Reads the credentials, locks the data directory and starts the idle loops. */
@@ -289,6 +296,7 @@ public final class Server {
             node.start();
             standbyAgent.watchShards(loop, node.getShardHost());
             if (loop.getLoopIndex() == 0) {
+              backupHost = new BackupHost(loop, node.getPlacement(), new BackupService.Settings(assignment.serverId(), settings.advertisedAddress(), assignment.map().clusterId(), settings.tlsDirectory(), settings.s3Endpoint(), settings.backupKeyFile()));
               node.getPlacement()
                   .setWarmUp(onDone -> WarmUp.startThread(() -> loop.execute(onDone)));
             }
@@ -342,6 +350,11 @@ public final class Server {
       onReply.accept(identityReply);
     } else if (runningInspector == null) {
       onReply.accept(Coordinator.NOT_STARTED);
+    } else if (request instanceof ClusterRequest.ProcessRanges ranges) {
+      loops.get(0).getLoop().execute(() -> {
+        Reply reply = Objects.requireNonNull(backupHost).processRanges(ranges);
+        context.getLoop().execute(() -> onReply.accept(reply));
+      });
     } else if (request instanceof ClusterRequest clusterRequest) {
       getNode(context).handleClusterRequest(clusterRequest, onReply);
     } else {

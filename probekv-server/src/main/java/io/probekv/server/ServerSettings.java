@@ -1,5 +1,7 @@
 package io.probekv.server;
 
+import java.net.URI;
+
 import io.probekv.core.node.NodeSettings;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param isStandalone whether the server is a cluster by itself, and exchanges no peer message
  * @param tlsDirectory the server's credential, or null for no TLS and no authentication
  * @param auditLogFile null for no audit log
+ * @param s3Endpoint the only object store for backups, or null for none
+ * @param backupKeyFile null to leave those backups unencrypted
  * @param maxPacketRate the packets a second above which connections keep a gap between packets
  * @param storageMemoryBytes the memory outside the Java heap for RocksDB
  * @param syncCounterDirectory a memory-backed directory
@@ -31,6 +35,8 @@ public record ServerSettings(
     boolean isStandalone,
     @Nullable Path tlsDirectory,
     @Nullable Path auditLogFile,
+ @Nullable URI s3Endpoint,
+ @Nullable Path backupKeyFile,
     int loopCount,
     int maxPacketRate,
     long storageMemoryBytes,

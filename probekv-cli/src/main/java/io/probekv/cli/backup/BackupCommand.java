@@ -1,6 +1,18 @@
 package io.probekv.cli.backup;
 
-import io.probekv.cli.common.OutageRetries;
+import io.probekv.backup.BackupBlock;
+import io.probekv.backup.BackupDestination;
+import io.probekv.backup.BackupLease;
+import io.probekv.backup.BackupRun;
+import io.probekv.backup.DirectoryDestination;
+import io.probekv.backup.FileDestination;
+import io.probekv.backup.StreamDestination;
+import io.probekv.backup.WallClockPoller;
+
+import io.probekv.protocol.backup.BackupJob;
+import io.probekv.protocol.backup.RestoreOptions;
+
+import io.probekv.backup.OutageRetries;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.ProbeKvException;
 import io.probekv.client.feed.CursorExpiredException;
@@ -34,14 +46,16 @@ public final class BackupCommand implements Callable<Integer> {
   @Mixin ClusterAccess cluster = new ClusterAccess();
 
   @Parameters(
-      paramLabel = "PATH",
+      paramLabel = "PATH", converter = BackupPathConverter.class,
       description =
-          "The file to create, which must not exist; - for standard output; or the directory of --continuous.")
-  Path path = Path.of("");
+          "The file to create, which must not exist; - for standard output; the directory of --continuous; or s3://BUCKET/PREFIX.")
+  String pathText = "";
+
+ private Path path = Path.of("");
 
   @Option(
       names = "--continuous",
-      description = "Write a snapshot and then every change to a directory, until stopped.")
+      description = "Write a snapshot and then every change to a directory or s3://, until stopped.")
   boolean isContinuous;
 
   @Spec CommandSpec spec = CommandSpec.create();
@@ -51,6 +65,15 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    BackupJob.Spec job =
+        cluster.createJobSpec(isContinuous ? BackupJob.Kind.CONTINUOUS_BACKUP : BackupJob.Kind.BACKUP, pathText, RestoreOptions.DEFAULT);
+    if (job != null) {
+      try (ProbeKvClient client = cluster.connectClient()) {
+        spec.commandLine().getOut().println(new JobClient(client, spec.commandLine().getErr()).runJob(job));
+      }
+      return 0;
+    }
+    path = Path.of(pathText);
     if (isContinuous && path.equals(STANDARD_OUTPUT)) {
       throw new IllegalArgumentException("--continuous needs a directory, not standard output");
     }
@@ -166,7 +189,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   private void stopBackup(
       BackupRun run, BackupDestination destination, CompletableFuture<Boolean> isSaved) {
-    run.requestStop();
+    run.stopWhen(() -> true);
     if (!isSaved.completeOnTimeout(false, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
       if (run.hasCopiedAllCommits()) {
         exitWithError(

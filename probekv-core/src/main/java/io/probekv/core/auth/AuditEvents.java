@@ -1,5 +1,7 @@
 package io.probekv.core.auth;
 
+import io.probekv.protocol.control.WriteMode;
+
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Request;
@@ -36,7 +38,7 @@ public final class AuditEvents {
         || (request instanceof ClusterRequest
             && Role.READ_WRITE.checkRequest(request) != null
             && !(request instanceof ClusterRequest.GetInventory
-                || request instanceof ClusterRequest.GetIdentity));
+                || request instanceof ClusterRequest.GetIdentity || request instanceof ClusterRequest.ListBackupJobs || request instanceof ClusterRequest.ProcessRanges));
   }
 
   /** Returns the event of an administrative request, such as {@code set_server_state}. */
@@ -69,6 +71,7 @@ public final class AuditEvents {
             || request instanceof ClusterRequest.FinalizeUpgrade
             || request instanceof ClusterRequest.TransferLeader
             || request instanceof ClusterRequest.SnapshotRequest
+|| request instanceof ClusterRequest.BackupJobRequest
             || request instanceof ClusterRequest.ToShard
             || request instanceof ClusterRequest.Feed;
     return isPublic ? request.toString() : request.getClass().getSimpleName();
@@ -76,12 +79,6 @@ public final class AuditEvents {
 
   /** Returns the job to which {@code request} belongs, or null. A client chooses its labels. */
   static @Nullable Activity findActivity(Request request) {
-    if (request instanceof TxnRequest.Read read) {
-      return findRestore(read.begin());
-    }
-    if (request instanceof TxnRequest.Commit commit) {
-      return findRestore(commit.begin());
-    }
     if (request instanceof TxnRequest.LongScan longScan) {
       return findExport(longScan.scan());
     }
@@ -94,6 +91,14 @@ public final class AuditEvents {
       return new Activity(FEED_SUBSCRIPTION, "");
     }
     if (request instanceof ClusterRequest.ToShard toShard
+        && toShard.request() instanceof ShardRequest.SetWriteMode setting
+        && setting.mode().kind() == WriteMode.Kind.RESTORING) {
+      return new Activity(RESTORE, "prefix " + setting.mode().prefix());
+    }
+    if (request instanceof ClusterRequest.ProcessRanges ranges) {
+      return new Activity("backup_task", ranges.task().action() + " " + ranges.task().location());
+    }
+    if (request instanceof ClusterRequest.ToShard toShard
         && (toShard.request() instanceof ShardRequest.Load
             || toShard.request() instanceof StandbyRequest.Stage)) {
       return new Activity("bulk_load", "");
@@ -101,10 +106,6 @@ public final class AuditEvents {
     return request instanceof TxnRequest.RaiseTime
         ? new Activity("raise_time", request.toString())
         : null;
-  }
-
-  private static @Nullable Activity findRestore(@Nullable TxnOptions begin) {
-    return begin != null && begin.label().equals(RESTORE) ? new Activity(RESTORE, "") : null;
   }
 
   private static @Nullable Activity findExport(TxnRequest.Scan scan) {

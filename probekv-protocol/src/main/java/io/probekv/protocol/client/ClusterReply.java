@@ -1,5 +1,8 @@
 package io.probekv.protocol.client;
 
+import io.probekv.protocol.backup.BackupJob;
+import io.probekv.protocol.backup.RangeTask;
+
 import io.probekv.protocol.SnapshotInfo;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
@@ -97,4 +100,17 @@ public sealed interface ClusterReply extends Reply {
   @Tag(56)
   @Since(ClusterVersions.THIRD)
   record Snapshots(List<SnapshotInfo> snapshots) implements ClusterReply {}
+
+  @Tag(57)
+  @Since(ClusterVersions.THIRD)
+  record BackupJobs(List<BackupJob> jobs) implements ClusterReply {}
+
+  /**
+   * What one server has done for a task so far.
+   *
+   * @param delay why it has waited since the last reply, or empty
+   */
+  @Tag(58)
+  @Since(ClusterVersions.THIRD)
+  record RangeProgress(List<RangeTask.Result> results, long keyCount, String delay) implements ClusterReply {}
 }

@@ -1,5 +1,8 @@
 package io.probekv.protocol.client;
 
+import io.probekv.protocol.backup.BackupJob;
+import io.probekv.protocol.backup.RangeTask;
+
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
@@ -169,4 +172,37 @@ public sealed interface ClusterRequest extends Request {
   @Tag(58)
   @Since(ClusterVersions.THIRD)
   record ListSnapshots() implements SnapshotRequest {}
+
+  /**
+   * A request about the servers' backup jobs. The placement leader answers with {@link
+   * ClusterReply.BackupJobs}, which lists all of them except after a start.
+   */
+  sealed interface BackupJobRequest extends ClusterRequest {}
+
+  /** The reply lists the job {@code id}, or an earlier one that has the same result. */
+  @Tag(59)
+  @Since(ClusterVersions.THIRD)
+  record StartBackupJob(@Fixed long id, BackupJob.Spec spec) implements BackupJobRequest {}
+
+  @Tag(60)
+  @Since(ClusterVersions.THIRD)
+  record ListBackupJobs() implements BackupJobRequest {}
+
+  @Tag(61)
+  @Since(ClusterVersions.THIRD)
+  record StopBackupJob(@Fixed long id) implements BackupJobRequest {}
+
+  /** Removes a job that has ended. */
+  @Tag(62)
+  @Since(ClusterVersions.THIRD)
+  record ForgetBackupJob(@Fixed long id) implements BackupJobRequest {}
+
+  /**
+   * Has the receiver process those of {@code rangeIndexes} that it has not begun, or end {@code
+   * task} if there are none. The reply is {@link ClusterReply.RangeProgress}. The task also ends
+   * unless this is repeated.
+   */
+  @Tag(63)
+  @Since(ClusterVersions.THIRD)
+  record ProcessRanges(RangeTask task, int[] rangeIndexes) implements ClusterRequest {}
 }

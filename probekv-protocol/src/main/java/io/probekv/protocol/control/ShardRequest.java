@@ -31,9 +31,19 @@ public sealed interface ShardRequest
    * Sets {@code mode}, unless the shard is restricted by an owner other than its own and {@code
    * replacedOwnerId}. The result has the mode that holds afterwards. It comes once every earlier
    * writer of the restricted keys has its outcome.
+   *
+   * @param requiresRestriction whether a shard that is not restricted keeps its mode
    */
   @Tag(1)
-  record SetWriteMode(WriteMode mode, @Fixed long replacedOwnerId) implements ShardRequest {
+  record SetWriteMode(WriteMode mode, @Fixed long replacedOwnerId, boolean requiresRestriction) implements ShardRequest {
+    public SetWriteMode(WriteMode mode, long replacedOwnerId) {
+      this(mode, replacedOwnerId, false);
+    }
+
+    public boolean canReplace(WriteMode current) {
+      return current.allowsChange(mode, replacedOwnerId) && (current.isRestricted() || !requiresRestriction);
+    }
+
     @Override
     public @Nullable String findProblem() {
       return Limits.findFirstProblem(

@@ -1,5 +1,8 @@
 package io.probekv.server.command;
 
+import io.probekv.server.backup.ObjectStoreOptions;
+import picocli.CommandLine.Mixin;
+
 import static io.probekv.server.command.OptionChecks.requireRange;
 
 import io.probekv.core.node.NodeSettings;
@@ -102,6 +105,8 @@ public final class ServerCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "Append logins, denials, changes and exports to FILE, as JSON lines.")
   @Nullable Path auditLogFile;
+
+ @Mixin ObjectStoreOptions objectStore = new ObjectStoreOptions();
 
   @Option(
       names = "--insecure",
@@ -247,6 +252,8 @@ public final class ServerCommand implements Callable<Integer> {
         isStandalone,
         tlsDirectory,
         auditLogFile,
+ objectStore.parseEndpoint(),
+ objectStore.checkKeyFile(),
         loopCount,
         maxPacketRate,
         (long) storageMemoryMb << 20,

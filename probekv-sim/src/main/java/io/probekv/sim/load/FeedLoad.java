@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.bench.history.Attempt;
 import io.probekv.bench.history.FeedAudit;
 import io.probekv.bench.history.History;
-import io.probekv.cli.backup.SimBackup;
+import io.probekv.backup.SimBackup;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.TransactionOptions;
 import io.probekv.client.feed.FeedBatch;

@@ -2,8 +2,8 @@ package io.probekv.sim.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.cli.backup.BackupEntry;
-import io.probekv.cli.backup.SimBackup;
+import io.probekv.backup.BackupEntry;
+import io.probekv.backup.SimBackup;
 import io.probekv.client.feed.FeedOptions;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;

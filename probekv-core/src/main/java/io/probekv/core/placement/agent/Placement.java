@@ -1,5 +1,9 @@
 package io.probekv.core.placement.agent;
 
+import io.probekv.core.placement.group.PlacementLeader;
+import io.probekv.protocol.backup.BackupJob;
+import java.util.Map;
+
 import io.probekv.core.placement.ActiveVersion;
 import io.probekv.core.placement.PlacementSettings;
 import io.probekv.core.placement.group.PlacementGroup;
@@ -121,6 +125,12 @@ public final class Placement implements ClusterView, ReplicaListener {
   /** Makes this server ready at once, because it founds a cluster. For loop 0. */
   public void skipStartup() {
     getServer().getClient().getStartup().finish();
+  }
+
+  /** See {@link BackupJobTable#exchangeJobs}. Only the placement leader has jobs. For loop 0. */
+  public List<BackupJob> exchangeBackupJobs(Map<Long, BackupJob.Status> statusesById) {
+    PlacementLeader leader = getServer().findLeader();
+    return leader == null ? List.of() : leader.getBackupJobs().exchangeJobs(statusesById);
   }
 
   public int getBusyPercent() {

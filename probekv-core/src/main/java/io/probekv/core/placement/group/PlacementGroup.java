@@ -1,5 +1,7 @@
 package io.probekv.core.placement.group;
 
+import io.probekv.protocol.backup.BackupJob;
+
 import static io.probekv.protocol.cluster.ClusterMap.PLACEMENT_GROUP_ID;
 
 import io.probekv.core.placement.ActiveVersion;
@@ -69,7 +71,8 @@ public final class PlacementGroup implements StateMachine {
           List<Integer> skippedServerIds,
       @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           long survivingMapVersion,
-      @Since(ClusterVersions.THIRD) @Nullable SnapshotCatalog snapshots) {
+      @Since(ClusterVersions.THIRD) @Nullable SnapshotCatalog snapshots,
+ @Since(ClusterVersions.THIRD) List<BackupJob> backupJobs) {
     int getFreeServerId() {
       return computeIdAfter(skippedServerIds.stream(), nextServerId);
     }
@@ -80,7 +83,11 @@ public final class PlacementGroup implements StateMachine {
       MapDelta delta,
       int nextShardId,
       @Since(value = ClusterVersions.SECOND, section = 3) int skippedServerIdCount,
-      @Since(ClusterVersions.THIRD) @Nullable SnapshotCatalog snapshots) {}
+      @Since(ClusterVersions.THIRD) @Nullable SnapshotCatalog snapshots,
+ @Since(ClusterVersions.THIRD) @Nullable BackupJobs backupJobs) {}
+
+ /** All of the jobs, in a command that changes them. */
+ record BackupJobs(List<BackupJob> jobs) {}
 
   private final Loop loop;
   private final ReplicatedLog log;
@@ -124,9 +131,7 @@ public final class PlacementGroup implements StateMachine {
             getMaxShardId(map) + 1,
             map.servers().size(),
             map.shards().size(),
-            List.of(),
-            0,
-            null));
+            List.of(), 0, null, List.of()));
   }
 
   static State readState(Store store) {
@@ -188,8 +193,7 @@ public final class PlacementGroup implements StateMachine {
             deletedServerIds,
             newest.listGroups(),
             listNewEpochs()),
-        Math.max(state.nextShardId(), getMaxShardId(newest) + 1) + SKIPPED_SHARD_ID_COUNT,
-        null);
+        Math.max(state.nextShardId(), getMaxShardId(newest) + 1) + SKIPPED_SHARD_ID_COUNT, null, null);
   }
 
   /** Returns the epochs if the state lacks one, and may therefore list a lost child. */
@@ -256,7 +260,7 @@ public final class PlacementGroup implements StateMachine {
       int reservedShardIdCount,
       Runnable onApplied) {
     MapDelta delta = startProposal(servers, deletedServerIds, groups, onApplied);
-    proposeDelta(clusterVersion, delta, state.nextShardId() + reservedShardIdCount, null);
+    proposeDelta(clusterVersion, delta, state.nextShardId() + reservedShardIdCount, null, null);
   }
 
   HybridClock getClock() {
@@ -273,7 +277,16 @@ public final class PlacementGroup implements StateMachine {
         getClusterVersion(),
         delta,
         state.nextShardId(),
-        new SnapshotCatalog(delta.version(), entries));
+        new SnapshotCatalog(delta.version(), entries), null);
+  }
+
+  List<BackupJob> getBackupJobs() {
+    return state.backupJobs();
+  }
+
+  void proposeBackupJobs(List<BackupJob> jobs, Runnable onApplied) {
+    MapDelta delta = startProposal(List.of(), List.of(), List.of(), onApplied);
+    proposeDelta(getClusterVersion(), delta, state.nextShardId(), null, new BackupJobs(jobs));
   }
 
   private MapDelta startProposal(
@@ -290,11 +303,11 @@ public final class PlacementGroup implements StateMachine {
   }
 
   private void proposeDelta(
-      int clusterVersion, MapDelta delta, int nextShardId, @Nullable SnapshotCatalog snapshots) {
+      int clusterVersion, MapDelta delta, int nextShardId, @Nullable SnapshotCatalog snapshots, @Nullable BackupJobs jobs) {
     int skippedCount = recovery != null ? SKIPPED_SERVER_ID_COUNT : 0;
     log.propose(
         COMMAND_CODEC.encode(
-            new Command(clusterVersion, delta, nextShardId, skippedCount, snapshots)));
+            new Command(clusterVersion, delta, nextShardId, skippedCount, snapshots, jobs)));
   }
 
   @Override
@@ -366,7 +379,8 @@ public final class PlacementGroup implements StateMachine {
             .filter(id -> map.findServer(id) == null && !delta.deletedServerIds().contains(id))
             .toList(),
         startsEpoch ? state.map().version() : state.survivingMapVersion(),
-        command.snapshots() != null ? command.snapshots() : state.snapshots());
+        command.snapshots() != null ? command.snapshots() : state.snapshots(),
+ command.backupJobs() != null ? command.backupJobs().jobs() : state.backupJobs());
   }
 
   private static int computeIdAfter(Stream<Integer> serverIds, int minId) {

@@ -48,6 +48,7 @@ public final class PlacementLeader {
   private final SplitPlanner splitPlanner;
   private final UpgradeFinalizer finalizer;
   private final SnapshotPlanner snapshots;
+private final BackupJobTable backupJobs;
   private final PlanSchedule planSchedule;
   private final MapUpdateSender mapUpdates;
   private final Int2LongOpenHashMap answerMicrosByServer = new Int2LongOpenHashMap();
@@ -69,12 +70,17 @@ public final class PlacementLeader {
     splitPlanner = new SplitPlanner(loop, group, reports, actions);
     finalizer = new UpgradeFinalizer(loop, group);
     snapshots = new SnapshotPlanner(loop, group);
+backupJobs = new BackupJobTable(loop, group);
     mapUpdates = new MapUpdateSender(loop, group);
   }
 
   public SnapshotPlanner getSnapshots() {
     return snapshots;
   }
+
+  public BackupJobTable getBackupJobs() {
+ return backupJobs;
+ }
 
   public void handleRelease(int from, RunningRelease answer) {
     finalizer.recordRelease(from, answer);
@@ -143,6 +149,8 @@ public final class PlacementLeader {
               .requestTransfer(group.getMap(), transfer);
     } else if (forwarded.request() instanceof ClusterRequest.SnapshotRequest request) {
       reply = snapshots.handleRequest(request, retry);
+    } else if (forwarded.request() instanceof ClusterRequest.BackupJobRequest request) {
+      reply = backupJobs.handleRequest(request, retry);
     } else if (forwarded.request() instanceof ClusterRequest.FinalizeUpgrade upgrade) {
       reply = finalizer.finalizeVersion(forwarded.requestId(), upgrade.clusterVersion(), retry);
     }

@@ -113,7 +113,7 @@ public final class ControlService implements LeaderComponent {
 
   /** A refused request logs the current mode, so that its reply follows that mode's command. */
   private void setWriteMode(ShardRequest.SetWriteMode setting, Call call) {
-    if (gate.getMode().allowsChange(setting.mode(), setting.replacedOwnerId())) {
+    if (setting.canReplace(gate.getMode())) {
       gate.setMode(setting.mode());
     }
     context.log.appendCommand(

@@ -1,0 +1,249 @@
+package io.probekv.backup;
+
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ProbeKvException;
+import io.probekv.client.feed.FeedCursor;
+import io.probekv.client.internal.Conversions;
+import io.probekv.protocol.ErrorCode;
+import io.probekv.protocol.FailureReason;
+import io.probekv.protocol.SnapshotInfo;
+import io.probekv.protocol.backup.BackupJob;
+import io.probekv.protocol.backup.RangeTask;
+import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.transport.RequestFailedException;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one {@link BackupJob} on the server that leads the placement group. It keeps no state of its
+ * own, so a later leader continues from the object store and the shards' write mode.
+ */
+final class ObjectBackupJob implements RestoreRun.Source {
+  /** A failed export can resume for this long. */
+  private static final Duration SNAPSHOT_KEEP = Duration.ofDays(1);
+
+  private static final int EXPORT_THREAD_COUNT = 1;
+  private static final int LOAD_THREAD_COUNT = 4;
+
+  private final ServerAccess server;
+  private final BackupJob job;
+  private final JobContext context;
+  private final BackupObjects objects;
+  private final ProbeKvClient client;
+  private @Nullable ObjectBackup restoredBackup;
+
+  private ObjectBackupJob(ServerAccess server, BackupJob job, JobContext context, BackupObjects objects, ProbeKvClient client) {
+    this.server = server;
+    this.job = job;
+    this.context = context;
+    this.objects = objects;
+    this.client = client;
+  }
+
+  /** Blocks until the job has its result in {@code context}. */
+  static void runJob(ServerAccess server, BackupJob job, JobContext context) {
+    S3ObjectStore.RetryListener listener =
+        message -> {
+          context.requireRunning();
+          context.getMessages().println(message);
+        };
+    try (BackupObjects objects = server.openObjects(job.spec().location(), listener);
+        ProbeKvClient client = server.connectClient()) {
+      context.setResult(BackupJob.State.SUCCEEDED, new ObjectBackupJob(server, job, context, objects, client).runThroughOutages());
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      context.setResult(BackupJob.State.FAILED, ServerAccess.describeError(e));
+    }
+  }
+
+  long getId() {
+    return job.id();
+  }
+
+  private String runThroughOutages() throws IOException, InterruptedException {
+    requireSettings();
+    while (true) {
+      try {
+        return switch (job.spec().kind()) {
+          case BACKUP -> writeBackup();
+          case CONTINUOUS_BACKUP -> writeContinuousBackup();
+          case RESTORE -> new RestoreRun(client, server.createClientOptions(), job.spec().restore(), job.id()).restoreBackup(this);
+          case VERIFICATION -> BackupVerifier.describeIntactBackup(verifyBackup());
+        };
+      } catch (ProbeKvException | RequestFailedException e) {
+        if (e instanceof ProbeKvException failure && failure.getCode() == ErrorCode.ERR) {
+          throw e;
+        }
+        context.requireRunning();
+        context.getMessages().println("Waiting for the cluster: " + ServerAccess.describeError(e));
+        Thread.sleep(1000);
+      }
+    }
+  }
+
+  private void requireSettings() {
+    BackupJob.Spec spec = job.spec();
+    String endpoint = server.getEndpoint().toString();
+    if (!spec.endpoint().isEmpty() && !spec.endpoint().equals(endpoint)) {
+      throw new IllegalArgumentException("the servers use only their own --s3-endpoint, which is " + endpoint + ", not " + spec.endpoint());
+    }
+    if (spec.keyId() != ObjectCipher.NO_KEY && spec.keyId() != objects.cipher().getKeyId()) {
+      throw new IllegalArgumentException("the servers use only their own --backup-key-file, which does not have the command's key");
+    }
+  }
+
+  private String writeBackup() throws IOException, InterruptedException {
+    ObjectBackup earlier = findEarlierBackup();
+    ObjectBackup backup = earlier != null ? earlier : createBackup();
+    long keyCount = exportRanges(backup);
+    return String.format(
+        Locale.ROOT,
+        "Backed up %s%,d keys as of %s to %s",
+        earlier != null ? "the remaining " : "",
+        keyCount,
+        FeedCursor.toInstant(backup.getSnapshotTimestamp()),
+        objects.location());
+  }
+
+  private String writeContinuousBackup() throws IOException, InterruptedException {
+    ObjectDestination destination = new ObjectDestination(objects.location().toString(), this, findEarlierBackup());
+    context.setSavedTimestampSource(destination::getRestorableTimestamp);
+    BackupRun run =
+        new BackupRun(
+            client,
+            destination,
+            new BackupLease(client, context.getMessages()),
+            new WallClockPoller(client, server.createClientOptions()),
+            1,
+            context.getMessages());
+    run.stopWhen(context::isStopRequested);
+    run.openBackup(true);
+    run.copyCluster(true);
+    destination.saveChanges();
+    return objects.location() + " is " + destination.getState().describeRestorableRange();
+  }
+
+  /** Returns the backup to continue, or null to start one. Throws if that would replace a good one. */
+  private @Nullable ObjectBackup findEarlierBackup() throws IOException {
+    ObjectBackup earlier = ObjectBackup.findBackup(objects);
+    if (earlier == null) {
+      return null;
+    }
+    boolean isContinuous = job.spec().kind() == BackupJob.Kind.CONTINUOUS_BACKUP;
+    boolean isComplete = earlier.listMissingRanges().isEmpty();
+    boolean hasSnapshot = findSnapshot(earlier.getId()) != null;
+    if (earlier.getHeader().start().clusterId() != client.getClusterMap().clusterId()
+        || earlier.getHeader().isContinuous() != isContinuous
+        || (isComplete && !isContinuous && !hasSnapshot && earlier.getId() != job.id())) {
+      throw new IllegalStateException(
+          objects.location() + " already has a backup, of cluster " + ClusterMap.formatClusterId(earlier.getHeader().start().clusterId())
+              + " at " + FeedCursor.toInstant(earlier.getSnapshotTimestamp()) + "; back up to a new location");
+    }
+    if (!isComplete && !hasSnapshot) {
+      throw new IllegalStateException(
+          objects.location() + " has an incomplete backup whose snapshot was deleted, dropped or has expired; back up to a new location");
+    }
+    return earlier;
+  }
+
+  private @Nullable SnapshotInfo findSnapshot(long backupId) {
+    return client.getSnapshotAdmin().list().stream()
+        .filter(snapshot -> snapshot.name().equals(ObjectBackup.formatSnapshotName(backupId)))
+        .filter(snapshot -> snapshot.state() != SnapshotInfo.State.DROPPED)
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Takes the snapshot, unless an earlier coordinator has, and writes the header. */
+  ObjectBackup createBackup() throws IOException {
+    String name = ObjectBackup.formatSnapshotName(job.id());
+    SnapshotInfo snapshot = findSnapshot(job.id());
+    try {
+      snapshot = snapshot != null ? snapshot : client.getSnapshotAdmin().create(name, null, SNAPSHOT_KEEP);
+    } catch (ProbeKvException e) {
+      snapshot = e.getReason() == FailureReason.SNAPSHOT_EXISTS ? findSnapshot(job.id()) : null;
+      if (snapshot == null) {
+        throw e;
+      }
+    }
+    try {
+      client.runTransactionWithoutResult(
+          SnapshotScanner.OPTIONS.withSnapshot(name, snapshot.timestamp()),
+          transaction -> transaction.scan(RestoreIntervals.MARKER_PREFIX.toString(), BackupRun::refuseRestoreMarker));
+      return ObjectBackup.createBackup(
+          objects,
+          new ObjectBackup.Header(
+              new BackupBlock.Header(client.getClusterMap().clusterId(), job.id(), snapshot.timestamp()),
+              job.spec().kind() == BackupJob.Kind.CONTINUOUS_BACKUP));
+    } catch (IOException | IllegalStateException e) {
+      deleteSnapshot(job.id());
+      throw e;
+    }
+  }
+
+  /** Has the servers export the missing ranges, and returns the number of their keys. */
+  long exportRanges(ObjectBackup backup) throws IOException, InterruptedException {
+    AtomicLong keyCount = new AtomicLong();
+    try {
+      distributeRanges(
+          createTask(RangeTask.Action.EXPORT, backup, 0, 0), "Backing up", backup.listMissingRanges(), result -> keyCount.addAndGet(result.keyCount()));
+    } catch (IOException e) {
+      if (context.isStopRequested()) {
+        deleteSnapshot(backup.getId());
+      }
+      throw e;
+    }
+    deleteSnapshot(backup.getId());
+    return keyCount.get();
+  }
+
+  /** An interrupted coordinator has a successor, which needs the snapshot. */
+  private void deleteSnapshot(long backupId) {
+    if (!Thread.currentThread().isInterrupted()) {
+      client.getSnapshotAdmin().delete(ObjectBackup.formatSnapshotName(backupId));
+    }
+  }
+
+  @Override
+  public BackupIndex verifyBackup() throws IOException, InterruptedException {
+    ObjectBackup backup = ObjectBackup.openBackup(objects);
+    restoredBackup = backup;
+    BackupIndex index = backup.openIndex(true);
+    distributeRanges(
+        createTask(RangeTask.Action.VERIFY, backup, 0, 0), "Verifying", SlotRanges.listIndexes(job.spec().restore().prefix()), index::setKeyCount);
+    return index;
+  }
+
+  @Override
+  public void loadRanges(BackupIndex index, long timestamp, long ownerId, List<Integer> rangeIndexes, Consumer<RangeTask.Result> onLoaded)
+      throws IOException, InterruptedException {
+    distributeRanges(createTask(RangeTask.Action.LOAD, Objects.requireNonNull(restoredBackup), timestamp, ownerId), "Restoring", rangeIndexes, onLoaded);
+  }
+
+  private RangeTask createTask(RangeTask.Action action, ObjectBackup backup, long timestamp, long ownerId) {
+    int defaultThreadCount = action == RangeTask.Action.EXPORT ? EXPORT_THREAD_COUNT : LOAD_THREAD_COUNT;
+    return new RangeTask(
+        new SecureRandom().nextLong(),
+        action,
+        job.spec().location(),
+        backup.getId(),
+        job.spec().threadCount() != 0 ? job.spec().threadCount() : defaultThreadCount,
+        job.spec().restore().prefix(),
+        timestamp,
+        ownerId);
+  }
+
+  private void distributeRanges(RangeTask task, String activity, List<Integer> rangeIndexes, Consumer<RangeTask.Result> onFinished)
+      throws IOException, InterruptedException {
+    try (RangeDistributor distributor =
+        new RangeDistributor(client, Conversions.toConnectionOptions(server.createClientOptions()), task, context)) {
+      distributor.processRanges(activity, rangeIndexes, onFinished);
+    }
+  }
+}

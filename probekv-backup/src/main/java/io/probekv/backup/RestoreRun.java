@@ -1,0 +1,215 @@
+package io.probekv.backup;
+
+import io.probekv.client.ClientOptions;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ProbeKvException;
+import io.probekv.client.TransactionOptions;
+import io.probekv.client.feed.FeedCursor;
+import io.probekv.client.internal.ShardControl;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteList;
+import io.probekv.protocol.backup.RangeTask;
+import io.probekv.protocol.backup.RestoreOptions;
+import io.probekv.protocol.control.WriteMode;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies a backup and loads it into a cluster, in a command or in the servers' job. */
+public final class RestoreRun {
+  /** A backup, and the processes that read it. */
+  public interface Source {
+    /** Checks all of the backup, and throws unless some time is restorable. */
+    BackupIndex verifyBackup() throws IOException, InterruptedException;
+
+    /** Loads each of {@code rangeIndexes} as of {@code timestamp}, and reports it once. */
+    void loadRanges(
+        BackupIndex index, long timestamp, long ownerId, List<Integer> rangeIndexes, Consumer<RangeTask.Result> onLoaded)
+        throws IOException, InterruptedException;
+  }
+
+  private final ProbeKvClient client;
+  private final ClientOptions clientOptions;
+  private final RestoreOptions options;
+  private final long jobId;
+
+  /** A job resumes its own earlier run without {@code --resume}. A command has the id 0. */
+  public RestoreRun(ProbeKvClient client, ClientOptions clientOptions, RestoreOptions options, long jobId) {
+    this.client = client;
+    this.clientOptions = clientOptions;
+    this.options = options;
+    this.jobId = jobId;
+  }
+
+  /** Returns the message of success. */
+  public String restoreBackup(Source source) throws IOException, InterruptedException {
+    RestoreLock lock = new RestoreLock(client, options.prefix());
+    WriteMode unfinished = lock.findUnfinishedMode();
+    RestoreLock.Progress earlier = unfinished == null ? null : RestoreLock.decodeProgress(unfinished);
+    RestoreLock.Progress complete = lock.findCompleteRestore();
+    if (earlier == null && complete != null && isOwnJob(complete)) {
+      return describeSuccess(complete.keyCount(), complete.timestamp());
+    }
+    if (earlier == null) {
+      requireNoKeys();
+    } else if (!options.resumes() && !isOwnJob(earlier)) {
+      throw createUnfinishedError();
+    }
+    BackupIndex index = source.verifyBackup();
+    long timestamp = chooseTimestamp(index, earlier);
+    if (unfinished != null
+        && earlier != null
+        && !(earlier.backup().equals(index.getState().header())
+            && earlier.timestamp() == timestamp
+            && unfinished.prefix().equals(options.prefix()))) {
+      throw createUnfinishedError();
+    }
+    String interval = RestoreIntervals.readFrom(index).findInterval(timestamp);
+    if (interval != null && !options.allowsPartialData()) {
+      throw new IllegalStateException(
+          "in " + index.getName() + ", " + interval + "; choose another --time, or pass --allow-partial");
+    }
+    TargetTime.advancePast(client, clientOptions, options.prefix(), timestamp);
+    if (earlier == null) {
+      startRestore(lock, index, timestamp);
+    }
+    if (earlier == null || lock.takeOver(earlier)) {
+      loadKeys(lock, source, index, interval != null);
+    }
+    lock.setPhase(RestoreLock.Phase.COMPLETE);
+    return describeSuccess(lock.getProgress().keyCount(), index.getWallClocks().convertToUnixMicros(timestamp));
+  }
+
+  /** Ends an interrupted restore, and returns the message of success. */
+  public static String cancelRestore(ProbeKvClient client) throws IOException {
+    if (!new RestoreLock(client, SnapshotScanner.ALL_KEYS).cancel()) {
+      throw new IllegalStateException("the cluster has no incomplete restore");
+    }
+    return "The cluster accepts writes again. It keeps the restored keys, and backup refuses it until you delete those that start with "
+        + RestoreIntervals.MARKER_PREFIX;
+  }
+
+  private boolean isOwnJob(RestoreLock.Progress progress) {
+    return jobId != 0 && progress.jobId() == jobId;
+  }
+
+  private void startRestore(RestoreLock lock, BackupIndex index, long timestamp) throws IOException {
+    lock.acquire(
+        new RestoreLock.Progress(index.getState().header(), timestamp, jobId, RestoreLock.Phase.CHECKING, lock.getEpochId(), new byte[0], 0));
+    try {
+      // An application may have written since the first check.
+      requireNoKeys();
+    } catch (RuntimeException e) {
+      lock.setPhase(RestoreLock.Phase.CANCELLED);
+      throw e;
+    }
+    lock.setPhase(RestoreLock.Phase.LOADING);
+  }
+
+  private void loadKeys(RestoreLock lock, Source source, BackupIndex index, boolean isPartial)
+      throws IOException, InterruptedException {
+    long timestamp = lock.getProgress().timestamp();
+    Key marker = Key.of(RestoreIntervals.MARKER_PREFIX + "%016x-%s".formatted(index.getState().header().backupId(), timestamp));
+    try {
+      writeMarker(lock, new Write.Put(marker, new byte[] {'1'}, 0));
+      do {
+        BitSet loaded = BitSet.valueOf(lock.getProgress().loadedRanges());
+        List<Integer> missing = SlotRanges.listIndexes(options.prefix()).stream().filter(i -> !loaded.get(i)).toList();
+        source.loadRanges(index, timestamp, lock.getOwnerId(), missing, lock::recordRange);
+      } while (!lock.confirmRanges());
+      // The prefix may have excluded the marker of the source's incomplete restore.
+      if (!isPartial || RestoreIntervals.MARKER_PREFIX.startsWith(options.prefix())) {
+        writeMarker(lock, new Write.Delete(marker));
+      }
+    } catch (IOException | ProbeKvException e) {
+      lock.checkOwner();
+      throw new IOException(
+          "the restore is incomplete, and the cluster refuses writes to its keys; run it again with --resume, or with --cancel: "
+              + e.getMessage(),
+          e);
+    }
+  }
+
+  private void writeMarker(RestoreLock lock, Write write) throws IOException {
+    if (write.key().startsWith(options.prefix())) {
+      SlotRanges.awaitValue(
+          ShardControl.of(client).loadWrites(lock.getOwnerId(), WriteList.copyOf(List.of(write)), Duration.ofMinutes(2)));
+    } else {
+      lock.checkOwner();
+      client.runTransactionWithoutResult(TransactionOptions.DEFAULT.withIdempotent(true), transaction -> transaction.write(write));
+    }
+  }
+
+  /** Damage is never skipped silently: only an explicit time before it is restored. */
+  private long chooseTimestamp(BackupIndex index, RestoreLock.@Nullable Progress earlier) throws IOException {
+    BackupState state = index.getState();
+    Long requested = earlier != null && earlier.backup().equals(state.header()) ? Long.valueOf(earlier.timestamp()) : null;
+    if (!options.time().isEmpty()) {
+      long time = parseTime(options.time());
+      requested = isTimestamp(options.time()) ? time : index.getWallClocks().convertToTimestamp(time);
+    }
+    if (requested == null || requested > state.resolvedTimestamp()) {
+ index.requireUndamaged();
+}
+if (requested == null) {
+      return state.resolvedTimestamp();
+    }
+    if (requested < state.getEarliestTimestamp() || requested > state.resolvedTimestamp()) {
+      throw new IllegalStateException(
+          "time "
+              + FeedCursor.toInstant(index.getWallClocks().convertToUnixMicros(requested))
+              + " is not in "
+              + index.getName()
+              + ", which is "
+              + index.describeRestorableRange());
+    }
+    return requested;
+  }
+
+  private static boolean isTimestamp(String text) {
+    return text.matches("\\d{15,18}");
+  }
+
+  /** Returns a timestamp, or a Unix time in microseconds. */
+  public static long parseTime(String text) {
+    if (isTimestamp(text)) {
+      return Long.parseLong(text);
+    }
+    try {
+      Instant instant = OffsetDateTime.parse(text).toInstant();
+      return Math.addExact(Math.multiplyExact(instant.getEpochSecond(), 1_000_000L), instant.getNano() / 1000);
+    } catch (DateTimeParseException | ArithmeticException e) {
+      throw new IllegalArgumentException(
+          "--time '" + text + "' is not an ISO-8601 time with a zone offset, such as 2027-01-08T14:30:00Z", e);
+    }
+  }
+
+  private void requireNoKeys() {
+    for (Key scanned : List.of(options.prefix(), RestoreIntervals.MARKER_PREFIX)) {
+      if (!SnapshotScanner.readFirstKeys(client, scanned).entries().isEmpty()) {
+        throw new IllegalStateException(
+            "the cluster is not empty"
+                + (options.prefix().getKeyLength() == 0 ? "" : ": it has keys that start with " + scanned)
+                + "; restore into a new cluster");
+      }
+    }
+  }
+
+  private static IllegalStateException createUnfinishedError() {
+    return new IllegalStateException(
+        "the cluster is not empty: it holds an incomplete restore; continue that with --resume and the same backup, --time"
+            + " and --prefix, or end it with --cancel");
+  }
+
+  private static String describeSuccess(long keyCount, long unixMicros) {
+    return String.format(Locale.ROOT, "Restored %,d keys as of %s", keyCount, FeedCursor.toInstant(unixMicros));
+  }
+}

@@ -1,0 +1,56 @@
+package io.probekv.backup;
+
+import io.probekv.client.ClientOptions;
+import io.probekv.client.ProbeKvClient;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.backup.RangeTask;
+import io.probekv.protocol.backup.RestoreOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** Restores a local backup as the command does, and calls a test between its steps. */
+public final class PausedRestore implements RestoreRun.Source {
+  private final ProbeKvClient client;
+  private final Path file;
+  private final Key prefix;
+  private final Runnable whileVerifying;
+  private final Runnable whileHalfLoaded;
+
+  private PausedRestore(ProbeKvClient client, Path file, Key prefix, Runnable whileVerifying, Runnable whileHalfLoaded) {
+    this.client = client;
+    this.file = file;
+    this.prefix = prefix;
+    this.whileVerifying = whileVerifying;
+    this.whileHalfLoaded = whileHalfLoaded;
+  }
+
+  /** {@code whileHalfLoaded} runs once the lower half of the slots is loaded. */
+  public static void runRestore(ProbeKvClient client, Path file, String prefix, Runnable whileVerifying, Runnable whileHalfLoaded)
+      throws IOException, InterruptedException {
+    RestoreOptions options = new RestoreOptions("", Key.of(prefix), false, false);
+    new RestoreRun(client, ClientOptions.DEFAULT, options, 0)
+        .restoreBackup(new PausedRestore(client, file, options.prefix(), whileVerifying, whileHalfLoaded));
+  }
+
+  @Override
+  public BackupIndex verifyBackup() throws IOException {
+    whileVerifying.run();
+    return BackupIndex.verifyBackup(file);
+  }
+
+  @Override
+  public void loadRanges(BackupIndex index, long timestamp, long ownerId, List<Integer> rangeIndexes, Consumer<RangeTask.Result> onLoaded) throws IOException {
+    try (RestorePoint point = new RestorePoint(index, timestamp, prefix, rangeIndexes, RestorePoint.MAX_BUFFERED_BYTES, file.getParent())) {
+      RangeLoader loader = new RangeLoader(client, point, ownerId, keyCount -> {});
+      for (int rangeIndex : new TreeSet<>(rangeIndexes)) {
+        if (rangeIndex == SlotRanges.COUNT / 2) {
+          whileHalfLoaded.run();
+        }
+        onLoaded.accept(new RangeTask.Result(rangeIndex, loader.loadRange(rangeIndex)));
+      }
+    }
+  }
+}

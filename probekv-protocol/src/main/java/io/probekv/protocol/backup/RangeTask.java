@@ -1,0 +1,32 @@
+package io.probekv.protocol.backup;
+
+import io.probekv.protocol.Key;
+import io.probekv.protocol.wire.Fixed;
+
+/**
+ * One step of a {@link BackupJob}, whose ranges of slots the servers divide among them. Processing
+ * a range twice is harmless.
+ *
+ * @param taskId random; it tells two attempts apart
+ * @param timestamp the restored one, or 0
+ * @param ownerId that of a restore's write mode, or 0
+ */
+public record RangeTask(
+    @Fixed long taskId,
+    Action action,
+    String location,
+    @Fixed long backupId,
+    int threadCount,
+    Key prefix,
+    long timestamp,
+    long ownerId) {
+  /** What a server does with a range. */
+  public enum Action {
+    EXPORT,
+    VERIFY,
+    LOAD
+  }
+
+  /** A range that is done. */
+  public record Result(int rangeIndex, long keyCount) {}
+}

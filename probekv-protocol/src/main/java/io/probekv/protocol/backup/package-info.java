@@ -1,0 +1,2 @@
+/** Backups and restores that the servers run. */
+package io.probekv.protocol.backup;
