@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 /** Where a backup's blocks go. Any thread may write blocks; one calls the other methods. */
 public abstract class BackupDestination implements Closeable {
   /** Appends blocks. */
- interface BlockSink {
- void writeBlock(BackupBlock block) throws IOException;
- }
+  interface BlockSink {
+    void writeBlock(BackupBlock block) throws IOException;
+  }
 
   private final String name;
   private @Nullable BackupState state;
@@ -30,7 +30,8 @@ public abstract class BackupDestination implements Closeable {
 
   /**
    * Returns once the destination really has what its state claimed at the start: it checks what
-   * {@link #resumeBackup} has not read, or has others write it. Another thread calls it during writes.
+   * {@link #resumeBackup} has not read, or has others write it. Another thread calls it during
+   * writes.
    */
   void completeRanges(boolean isResumed) throws IOException, InterruptedException {}
 

@@ -1,10 +1,9 @@
 package io.probekv.backup;
 
-import io.probekv.protocol.backup.RangeTask;
-import io.probekv.protocol.feed.FeedEntry;
-
 import io.probekv.client.feed.FeedCursor;
+import io.probekv.protocol.backup.RangeTask;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.feed.FeedEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,7 +101,8 @@ public final class BackupIndex {
 
   void requireUndamaged() throws IOException {
     if (damage != null) {
-      throw new IOException(damage.getMessage() + "; with --time, it is " + describeRestorableRange(), damage);
+      throw new IOException(
+          damage.getMessage() + "; with --time, it is " + describeRestorableRange(), damage);
     }
   }
 
@@ -120,7 +120,8 @@ public final class BackupIndex {
 
   void addChanges(ChangeBlock block, long resolvedTimestamp) {
     changeBlocks.add(block);
-    state = new BackupState(getState().header(), resolvedTimestamp, getState().snapshotTimestamps());
+    state =
+        new BackupState(getState().header(), resolvedTimestamp, getState().snapshotTimestamps());
   }
 
   void addWallClock(BackupBlock.Changes changes) {

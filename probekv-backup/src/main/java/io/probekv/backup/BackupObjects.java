@@ -8,7 +8,8 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the records of a backup as sealed objects. Thread-safe. */
-record BackupObjects(S3Location location, ObjectStore store, ObjectCipher cipher) implements Closeable {
+record BackupObjects(S3Location location, ObjectStore store, ObjectCipher cipher)
+    implements Closeable {
   <T> void writeRecord(String name, Codec<T> codec, T value) throws IOException {
     store.putObject(name, cipher.sealObject(name, codec.encode(value)));
   }
@@ -28,7 +29,8 @@ record BackupObjects(S3Location location, ObjectStore store, ObjectCipher cipher
   <T> T readRecord(String name, Codec<T> codec) throws IOException {
     T value = findRecord(name, codec);
     if (value == null) {
-      throw new IOException("backup " + location + " is incomplete: " + location + "/" + name + " is missing");
+      throw new IOException(
+          "backup " + location + " is incomplete: " + location + "/" + name + " is missing");
     }
     return value;
   }

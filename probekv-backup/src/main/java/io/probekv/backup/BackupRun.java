@@ -1,7 +1,5 @@
 package io.probekv.backup;
 
-import java.util.function.BooleanSupplier;
-
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.ScanPage;
 import io.probekv.client.TransactionOptions;
@@ -29,6 +27,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +79,9 @@ public final class BackupRun {
    */
   public void openBackup(boolean isContinuous) throws IOException, InterruptedException {
     List<ScanEntry> markerEntries =
-        callCluster(isContinuous, () -> SnapshotScanner.readAllKeys(client, RestoreIntervals.MARKER_PREFIX));
+        callCluster(
+            isContinuous,
+            () -> SnapshotScanner.readAllKeys(client, RestoreIntervals.MARKER_PREFIX));
     BackupState earlier = destination.resumeBackup();
     if (isContinuous && earlier != null) {
       // Its changes have the marker's creation, so a restore refuses those times.
@@ -150,7 +151,10 @@ public final class BackupRun {
     return isResumed;
   }
 
-  /** Makes {@link #copyCluster} return with every commit acknowledged before {@code condition} holds. */
+  /**
+   * Makes {@link #copyCluster} return with every commit acknowledged before {@code condition}
+   * holds.
+   */
   public void stopWhen(BooleanSupplier condition) {
     isStopRequested = condition;
   }
@@ -283,8 +287,7 @@ public final class BackupRun {
               >= (bufferedEntries.isEmpty() ? IDLE_WRITE_INTERVAL_NANOS : WRITE_INTERVAL_NANOS)) {
         writeNanos = nowNanos;
         writeChanges(batch.getResolvedTimestamp());
-        ((MergedSubscription) subscription)
-            .confirmSaved(destination.getSavedTimestamp());
+        ((MergedSubscription) subscription).confirmSaved(destination.getSavedTimestamp());
       }
       if (nowNanos - reportNanos >= REPORT_INTERVAL_NANOS
           && reportState(

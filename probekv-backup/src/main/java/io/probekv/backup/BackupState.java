@@ -11,7 +11,8 @@ import java.util.List;
  * @param resolvedTimestamp the backup has every change up to it
  * @param snapshotTimestamps by range; 0 for one that is not complete
  */
-public record BackupState(BackupBlock.Header header, long resolvedTimestamp, long[] snapshotTimestamps) {
+public record BackupState(
+    BackupBlock.Header header, long resolvedTimestamp, long[] snapshotTimestamps) {
   static BackupState createEmpty(BackupBlock.Header header) {
     return new BackupState(header, header.startTimestamp(), new long[SlotRanges.COUNT]);
   }

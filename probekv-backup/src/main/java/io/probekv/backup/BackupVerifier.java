@@ -21,13 +21,22 @@ public final class BackupVerifier {
   }
 
   /** Like {@link #verifyPath}. */
-  public static void verifyObjects(URI endpoint, S3Location location, @Nullable Path keyFile, PrintWriter output)
+  public static void verifyObjects(
+      URI endpoint, S3Location location, @Nullable Path keyFile, PrintWriter output)
       throws IOException, InterruptedException {
     ObjectCipher cipher = ObjectCipher.loadFrom(keyFile);
-    try (BackupObjects objects = new BackupObjects(location, new S3ObjectStore(endpoint, location, OUTAGE_TIMEOUT, message -> {}), cipher)) {
+    try (BackupObjects objects =
+        new BackupObjects(
+            location,
+            new S3ObjectStore(endpoint, location, OUTAGE_TIMEOUT, message -> {}),
+            cipher)) {
       ObjectBackup backup = ObjectBackup.openBackup(objects);
       BackupIndex index = backup.openIndex(true);
-      SlotRanges.countKeys(SlotRanges.listIndexes(SnapshotScanner.ALL_KEYS), THREAD_COUNT, backup::verifyRange, index::setKeyCount);
+      SlotRanges.countKeys(
+          SlotRanges.listIndexes(SnapshotScanner.ALL_KEYS),
+          THREAD_COUNT,
+          backup::verifyRange,
+          index::setKeyCount);
       printBackup(index, output);
     }
   }
@@ -48,7 +57,9 @@ public final class BackupVerifier {
 
   private static String describeBackup(BackupIndex index) throws IOException {
     StringJoiner lines = new StringJoiner(System.lineSeparator()).add(index.describeBackup());
-    RestoreIntervals.readFrom(index).describeIntervals().forEach(interval -> lines.add("Not restorable: " + interval));
+    RestoreIntervals.readFrom(index)
+        .describeIntervals()
+        .forEach(interval -> lines.add("Not restorable: " + interval));
     return lines.toString();
   }
 }

@@ -85,7 +85,7 @@ final class BackupWriter implements BackupDestination.BlockSink {
   }
 
   @Override
- public void writeBlock(BackupBlock block) throws IOException {
+  public void writeBlock(BackupBlock block) throws IOException {
     byte[] bytes = CODEC.encode(block);
     if (bytes.length > BackupBlock.MAX_BYTES) {
       throw new IOException(

@@ -1,7 +1,5 @@
 package io.probekv.backup;
 
-import java.util.List;
-
 import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.UnsupportedVersionException;
 import java.io.BufferedInputStream;
@@ -14,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,7 @@ final class BlockReader implements Closeable {
   /** Where a checked block is, so that it can be read again in any order. */
   record Location(Path file, long offset, int length, int checksum) implements StoredBlocks {
     @Override
- public List<BackupBlock> readBlocks() throws IOException {
+    public List<BackupBlock> readBlocks() throws IOException {
       try (FileChannel channel = FileChannel.open(file)) {
         byte[] bytes = Channels.newInputStream(channel.position(offset)).readNBytes(length);
         if (bytes.length != length || computeChecksum(bytes) != checksum) {

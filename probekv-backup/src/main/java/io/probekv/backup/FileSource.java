@@ -15,7 +15,13 @@ import java.util.function.Consumer;
  * @param output receives the summary of the backup, and {@code messages} the progress
  */
 public record FileSource(
-    ProbeKvClient client, Path path, Key prefix, int threadCount, Path temporaryDirectory, PrintWriter output, PrintWriter messages)
+    ProbeKvClient client,
+    Path path,
+    Key prefix,
+    int threadCount,
+    Path temporaryDirectory,
+    PrintWriter output,
+    PrintWriter messages)
     implements RestoreRun.Source {
   @Override
   public BackupIndex verifyBackup() throws IOException {
@@ -25,9 +31,21 @@ public record FileSource(
   }
 
   @Override
-  public void loadRanges(BackupIndex index, long timestamp, long ownerId, List<Integer> rangeIndexes, Consumer<RangeTask.Result> onLoaded)
+  public void loadRanges(
+      BackupIndex index,
+      long timestamp,
+      long ownerId,
+      List<Integer> rangeIndexes,
+      Consumer<RangeTask.Result> onLoaded)
       throws IOException, InterruptedException {
-    try (RestorePoint point = new RestorePoint(index, timestamp, prefix, rangeIndexes, RestorePoint.MAX_BUFFERED_BYTES, temporaryDirectory)) {
+    try (RestorePoint point =
+        new RestorePoint(
+            index,
+            timestamp,
+            prefix,
+            rangeIndexes,
+            RestorePoint.MAX_BUFFERED_BYTES,
+            temporaryDirectory)) {
       ProgressReporter progress = new ProgressReporter(messages, "Restoring", rangeIndexes.size());
       SlotRanges.countKeys(
           rangeIndexes,

@@ -7,7 +7,10 @@ import java.io.StringWriter;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** What a running job shares with its server's loop: its status, and the request to stop. Thread-safe. */
+/**
+ * What a running job shares with its server's loop: its status, and the request to stop.
+ * Thread-safe.
+ */
 final class JobContext {
   private final PrintWriter messages = new PrintWriter(new LastLineWriter(), true);
   private volatile String lastMessage = "";
@@ -22,7 +25,9 @@ final class JobContext {
 
   BackupJob.Status getStatus() {
     BackupJob.Status finalStatus = result;
-    return finalStatus != null ? finalStatus : new BackupJob.Status(BackupJob.State.RUNNING, lastMessage, getSavedTimestamp.getAsLong());
+    return finalStatus != null
+        ? finalStatus
+        : new BackupJob.Status(BackupJob.State.RUNNING, lastMessage, getSavedTimestamp.getAsLong());
   }
 
   void setSavedTimestampSource(LongSupplier source) {

@@ -48,7 +48,8 @@ final class ObjectBackup {
   record Head(long resolvedTimestamp) {}
 
   /** The changes after one timestamp, up to another. */
-  private record Segment(String name, long afterTimestamp, long resolvedTimestamp, int originalBytes) {}
+  private record Segment(
+      String name, long afterTimestamp, long resolvedTimestamp, int originalBytes) {}
 
   private final BackupObjects objects;
   private final Header header;
@@ -68,7 +69,12 @@ final class ObjectBackup {
   static ObjectBackup openBackup(BackupObjects objects) throws IOException {
     ObjectBackup backup = findBackup(objects);
     if (backup == null) {
-      throw new IOException("backup " + objects.location() + " does not exist: its object '" + HEADER_NAME + "' is missing");
+      throw new IOException(
+          "backup "
+              + objects.location()
+              + " does not exist: its object '"
+              + HEADER_NAME
+              + "' is missing");
     }
     return backup;
   }
@@ -77,7 +83,8 @@ final class ObjectBackup {
   static ObjectBackup createBackup(BackupObjects objects, Header header) throws IOException {
     ObjectBackup backup = new ObjectBackup(objects, header);
     if (header.isContinuous()) {
-      objects.writeRecord(backup.directory + "head", HEAD_CODEC, new Head(backup.getSnapshotTimestamp()));
+      objects.writeRecord(
+          backup.directory + "head", HEAD_CODEC, new Head(backup.getSnapshotTimestamp()));
     }
     objects.writeRecord(HEADER_NAME, HEADER_CODEC, header);
     return backup;
@@ -105,7 +112,8 @@ final class ObjectBackup {
 
   /** Returns the options of a transaction that reads the backup's snapshot. */
   TransactionOptions getScanOptions() {
-    return SnapshotScanner.OPTIONS.withSnapshot(formatSnapshotName(getId()), getSnapshotTimestamp());
+    return SnapshotScanner.OPTIONS.withSnapshot(
+        formatSnapshotName(getId()), getSnapshotTimestamp());
   }
 
   List<Integer> listMissingRanges() throws IOException {
@@ -131,9 +139,11 @@ final class ObjectBackup {
       pages.add(page);
       sizeBytes += page.entries().frame().length;
       if (page.isLast()) {
-        objects.writeRecord(getRangeName(rangeIndex), RANGE_CODEC, new Range(attemptId, partCount, pages));
+        objects.writeRecord(
+            getRangeName(rangeIndex), RANGE_CODEC, new Range(attemptId, partCount, pages));
       } else if (sizeBytes >= TARGET_OBJECT_BYTES) {
-        objects.writeRecord(getPartName(rangeIndex, attemptId, partCount++), BLOCKS_CODEC, new Blocks(pages));
+        objects.writeRecord(
+            getPartName(rangeIndex, attemptId, partCount++), BLOCKS_CODEC, new Blocks(pages));
         pages.clear();
         sizeBytes = 0;
       }
@@ -156,7 +166,8 @@ final class ObjectBackup {
   long verifyRange(int rangeIndex) throws IOException {
     long keyCount = 0;
     for (StoredBlocks part : listPages(rangeIndex)) {
-      keyCount += part.readBlocks().stream().mapToLong(page -> ((BackupBlock.Keys) page).keyCount()).sum();
+      keyCount +=
+          part.readBlocks().stream().mapToLong(page -> ((BackupBlock.Keys) page).keyCount()).sum();
     }
     return keyCount;
   }
@@ -165,8 +176,14 @@ final class ObjectBackup {
   void writeSegment(List<BackupBlock.Changes> changes) throws IOException {
     long resolvedTimestamp = changes.get(changes.size() - 1).resolvedTimestamp();
     long originalBytes = changes.stream().mapToLong(block -> block.entries().originalBytes()).sum();
-    String name = changes.get(0).afterTimestamp() + "-" + resolvedTimestamp + "-" + Math.min(originalBytes, 999_999_999);
-    objects.writeRecord(directory + "changes/" + name, BLOCKS_CODEC, new Blocks(List.copyOf(changes)));
+    String name =
+        changes.get(0).afterTimestamp()
+            + "-"
+            + resolvedTimestamp
+            + "-"
+            + Math.min(originalBytes, 999_999_999);
+    objects.writeRecord(
+        directory + "changes/" + name, BLOCKS_CODEC, new Blocks(List.copyOf(changes)));
     objects.writeRecord(directory + "head", HEAD_CODEC, new Head(resolvedTimestamp));
   }
 
@@ -198,17 +215,26 @@ final class ObjectBackup {
     // The head is read first, because a running backup writes it second.
     Head head = objects.findRecord(directory + "head", HEAD_CODEC);
     for (Segment segment : listLongestChain()) {
-      StoredBlocks blocks = () -> objects.readRecord(directory + "changes/" + segment.name(), BLOCKS_CODEC).blocks();
+      StoredBlocks blocks =
+          () -> objects.readRecord(directory + "changes/" + segment.name(), BLOCKS_CODEC).blocks();
       if (verifiesChanges) {
         blocks.readBlocks().forEach(block -> index.addWallClock((BackupBlock.Changes) block));
       }
-      index.addChanges(new BackupIndex.ChangeBlock(segment.afterTimestamp(), segment.originalBytes(), blocks), segment.resolvedTimestamp());
+      index.addChanges(
+          new BackupIndex.ChangeBlock(segment.afterTimestamp(), segment.originalBytes(), blocks),
+          segment.resolvedTimestamp());
     }
     long resolvedTimestamp = index.getState().resolvedTimestamp();
     if (head == null || head.resolvedTimestamp() > resolvedTimestamp) {
       throw new IOException(
-          "backup " + objects.location() + " has a gap: " + objects.location() + "/" + directory
-              + (head == null ? "head" : "changes/" + resolvedTimestamp + "-*") + " is missing");
+          "backup "
+              + objects.location()
+              + " has a gap: "
+              + objects.location()
+              + "/"
+              + directory
+              + (head == null ? "head" : "changes/" + resolvedTimestamp + "-*")
+              + " is missing");
     }
   }
 
@@ -218,14 +244,20 @@ final class ObjectBackup {
     for (String name : objects.store().listObjects(directory + "changes")) {
       Matcher parts = SEGMENT_NAME.matcher(name);
       if (parts.matches()) {
-        segments.add(new Segment(name, Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)), Integer.parseInt(parts.group(3))));
+        segments.add(
+            new Segment(
+                name,
+                Long.parseLong(parts.group(1)),
+                Long.parseLong(parts.group(2)),
+                Integer.parseInt(parts.group(3))));
       }
     }
     segments.sort(Comparator.comparingLong(Segment::afterTimestamp));
     NavigableMap<Long, Segment> reachableByEnd = new TreeMap<>();
     for (Segment segment : segments) {
       if (segment.resolvedTimestamp() > segment.afterTimestamp()
-          && (segment.afterTimestamp() == getSnapshotTimestamp() || reachableByEnd.containsKey(segment.afterTimestamp()))) {
+          && (segment.afterTimestamp() == getSnapshotTimestamp()
+              || reachableByEnd.containsKey(segment.afterTimestamp()))) {
         reachableByEnd.putIfAbsent(segment.resolvedTimestamp(), segment);
       }
     }
@@ -243,7 +275,11 @@ final class ObjectBackup {
   }
 
   private String getPartName(int rangeIndex, long attemptId, int partIndex) {
-    return directory + "parts/" + formatIndex(rangeIndex) + "-%016x-".formatted(attemptId) + partIndex;
+    return directory
+        + "parts/"
+        + formatIndex(rangeIndex)
+        + "-%016x-".formatted(attemptId)
+        + partIndex;
   }
 
   private static String formatIndex(int rangeIndex) {

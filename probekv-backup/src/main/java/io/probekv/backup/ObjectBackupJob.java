@@ -39,7 +39,12 @@ final class ObjectBackupJob implements RestoreRun.Source {
   private final ProbeKvClient client;
   private @Nullable ObjectBackup restoredBackup;
 
-  private ObjectBackupJob(ServerAccess server, BackupJob job, JobContext context, BackupObjects objects, ProbeKvClient client) {
+  private ObjectBackupJob(
+      ServerAccess server,
+      BackupJob job,
+      JobContext context,
+      BackupObjects objects,
+      ProbeKvClient client) {
     this.server = server;
     this.job = job;
     this.context = context;
@@ -56,7 +61,9 @@ final class ObjectBackupJob implements RestoreRun.Source {
         };
     try (BackupObjects objects = server.openObjects(job.spec().location(), listener);
         ProbeKvClient client = server.connectClient()) {
-      context.setResult(BackupJob.State.SUCCEEDED, new ObjectBackupJob(server, job, context, objects, client).runThroughOutages());
+      context.setResult(
+          BackupJob.State.SUCCEEDED,
+          new ObjectBackupJob(server, job, context, objects, client).runThroughOutages());
     } catch (IOException | InterruptedException | RuntimeException e) {
       context.setResult(BackupJob.State.FAILED, ServerAccess.describeError(e));
     }
@@ -73,7 +80,9 @@ final class ObjectBackupJob implements RestoreRun.Source {
         return switch (job.spec().kind()) {
           case BACKUP -> writeBackup();
           case CONTINUOUS_BACKUP -> writeContinuousBackup();
-          case RESTORE -> new RestoreRun(client, server.createClientOptions(), job.spec().restore(), job.id()).restoreBackup(this);
+          case RESTORE ->
+              new RestoreRun(client, server.createClientOptions(), job.spec().restore(), job.id())
+                  .restoreBackup(this);
           case VERIFICATION -> BackupVerifier.describeIntactBackup(verifyBackup());
         };
       } catch (ProbeKvException | RequestFailedException e) {
@@ -91,10 +100,15 @@ final class ObjectBackupJob implements RestoreRun.Source {
     BackupJob.Spec spec = job.spec();
     String endpoint = server.getEndpoint().toString();
     if (!spec.endpoint().isEmpty() && !spec.endpoint().equals(endpoint)) {
-      throw new IllegalArgumentException("the servers use only their own --s3-endpoint, which is " + endpoint + ", not " + spec.endpoint());
+      throw new IllegalArgumentException(
+          "the servers use only their own --s3-endpoint, which is "
+              + endpoint
+              + ", not "
+              + spec.endpoint());
     }
     if (spec.keyId() != ObjectCipher.NO_KEY && spec.keyId() != objects.cipher().getKeyId()) {
-      throw new IllegalArgumentException("the servers use only their own --backup-key-file, which does not have the command's key");
+      throw new IllegalArgumentException(
+          "the servers use only their own --backup-key-file, which does not have the command's key");
     }
   }
 
@@ -112,7 +126,8 @@ final class ObjectBackupJob implements RestoreRun.Source {
   }
 
   private String writeContinuousBackup() throws IOException, InterruptedException {
-    ObjectDestination destination = new ObjectDestination(objects.location().toString(), this, findEarlierBackup());
+    ObjectDestination destination =
+        new ObjectDestination(objects.location().toString(), this, findEarlierBackup());
     context.setSavedTimestampSource(destination::getRestorableTimestamp);
     BackupRun run =
         new BackupRun(
@@ -129,7 +144,9 @@ final class ObjectBackupJob implements RestoreRun.Source {
     return objects.location() + " is " + destination.getState().describeRestorableRange();
   }
 
-  /** Returns the backup to continue, or null to start one. Throws if that would replace a good one. */
+  /**
+   * Returns the backup to continue, or null to start one. Throws if that would replace a good one.
+   */
   private @Nullable ObjectBackup findEarlierBackup() throws IOException {
     ObjectBackup earlier = ObjectBackup.findBackup(objects);
     if (earlier == null) {
@@ -142,12 +159,17 @@ final class ObjectBackupJob implements RestoreRun.Source {
         || earlier.getHeader().isContinuous() != isContinuous
         || (isComplete && !isContinuous && !hasSnapshot && earlier.getId() != job.id())) {
       throw new IllegalStateException(
-          objects.location() + " already has a backup, of cluster " + ClusterMap.formatClusterId(earlier.getHeader().start().clusterId())
-              + " at " + FeedCursor.toInstant(earlier.getSnapshotTimestamp()) + "; back up to a new location");
+          objects.location()
+              + " already has a backup, of cluster "
+              + ClusterMap.formatClusterId(earlier.getHeader().start().clusterId())
+              + " at "
+              + FeedCursor.toInstant(earlier.getSnapshotTimestamp())
+              + "; back up to a new location");
     }
     if (!isComplete && !hasSnapshot) {
       throw new IllegalStateException(
-          objects.location() + " has an incomplete backup whose snapshot was deleted, dropped or has expired; back up to a new location");
+          objects.location()
+              + " has an incomplete backup whose snapshot was deleted, dropped or has expired; back up to a new location");
     }
     return earlier;
   }
@@ -165,7 +187,8 @@ final class ObjectBackupJob implements RestoreRun.Source {
     String name = ObjectBackup.formatSnapshotName(job.id());
     SnapshotInfo snapshot = findSnapshot(job.id());
     try {
-      snapshot = snapshot != null ? snapshot : client.getSnapshotAdmin().create(name, null, SNAPSHOT_KEEP);
+      snapshot =
+          snapshot != null ? snapshot : client.getSnapshotAdmin().create(name, null, SNAPSHOT_KEEP);
     } catch (ProbeKvException e) {
       snapshot = e.getReason() == FailureReason.SNAPSHOT_EXISTS ? findSnapshot(job.id()) : null;
       if (snapshot == null) {
@@ -175,11 +198,14 @@ final class ObjectBackupJob implements RestoreRun.Source {
     try {
       client.runTransactionWithoutResult(
           SnapshotScanner.OPTIONS.withSnapshot(name, snapshot.timestamp()),
-          transaction -> transaction.scan(RestoreIntervals.MARKER_PREFIX.toString(), BackupRun::refuseRestoreMarker));
+          transaction ->
+              transaction.scan(
+                  RestoreIntervals.MARKER_PREFIX.toString(), BackupRun::refuseRestoreMarker));
       return ObjectBackup.createBackup(
           objects,
           new ObjectBackup.Header(
-              new BackupBlock.Header(client.getClusterMap().clusterId(), job.id(), snapshot.timestamp()),
+              new BackupBlock.Header(
+                  client.getClusterMap().clusterId(), job.id(), snapshot.timestamp()),
               job.spec().kind() == BackupJob.Kind.CONTINUOUS_BACKUP));
     } catch (IOException | IllegalStateException e) {
       deleteSnapshot(job.id());
@@ -192,7 +218,10 @@ final class ObjectBackupJob implements RestoreRun.Source {
     AtomicLong keyCount = new AtomicLong();
     try {
       distributeRanges(
-          createTask(RangeTask.Action.EXPORT, backup, 0, 0), "Backing up", backup.listMissingRanges(), result -> keyCount.addAndGet(result.keyCount()));
+          createTask(RangeTask.Action.EXPORT, backup, 0, 0),
+          "Backing up",
+          backup.listMissingRanges(),
+          result -> keyCount.addAndGet(result.keyCount()));
     } catch (IOException e) {
       if (context.isStopRequested()) {
         deleteSnapshot(backup.getId());
@@ -216,18 +245,33 @@ final class ObjectBackupJob implements RestoreRun.Source {
     restoredBackup = backup;
     BackupIndex index = backup.openIndex(true);
     distributeRanges(
-        createTask(RangeTask.Action.VERIFY, backup, 0, 0), "Verifying", SlotRanges.listIndexes(job.spec().restore().prefix()), index::setKeyCount);
+        createTask(RangeTask.Action.VERIFY, backup, 0, 0),
+        "Verifying",
+        SlotRanges.listIndexes(job.spec().restore().prefix()),
+        index::setKeyCount);
     return index;
   }
 
   @Override
-  public void loadRanges(BackupIndex index, long timestamp, long ownerId, List<Integer> rangeIndexes, Consumer<RangeTask.Result> onLoaded)
+  public void loadRanges(
+      BackupIndex index,
+      long timestamp,
+      long ownerId,
+      List<Integer> rangeIndexes,
+      Consumer<RangeTask.Result> onLoaded)
       throws IOException, InterruptedException {
-    distributeRanges(createTask(RangeTask.Action.LOAD, Objects.requireNonNull(restoredBackup), timestamp, ownerId), "Restoring", rangeIndexes, onLoaded);
+    distributeRanges(
+        createTask(
+            RangeTask.Action.LOAD, Objects.requireNonNull(restoredBackup), timestamp, ownerId),
+        "Restoring",
+        rangeIndexes,
+        onLoaded);
   }
 
-  private RangeTask createTask(RangeTask.Action action, ObjectBackup backup, long timestamp, long ownerId) {
-    int defaultThreadCount = action == RangeTask.Action.EXPORT ? EXPORT_THREAD_COUNT : LOAD_THREAD_COUNT;
+  private RangeTask createTask(
+      RangeTask.Action action, ObjectBackup backup, long timestamp, long ownerId) {
+    int defaultThreadCount =
+        action == RangeTask.Action.EXPORT ? EXPORT_THREAD_COUNT : LOAD_THREAD_COUNT;
     return new RangeTask(
         new SecureRandom().nextLong(),
         action,
@@ -239,10 +283,15 @@ final class ObjectBackupJob implements RestoreRun.Source {
         ownerId);
   }
 
-  private void distributeRanges(RangeTask task, String activity, List<Integer> rangeIndexes, Consumer<RangeTask.Result> onFinished)
+  private void distributeRanges(
+      RangeTask task,
+      String activity,
+      List<Integer> rangeIndexes,
+      Consumer<RangeTask.Result> onFinished)
       throws IOException, InterruptedException {
     try (RangeDistributor distributor =
-        new RangeDistributor(client, Conversions.toConnectionOptions(server.createClientOptions()), task, context)) {
+        new RangeDistributor(
+            client, Conversions.toConnectionOptions(server.createClientOptions()), task, context)) {
       distributor.processRanges(activity, rangeIndexes, onFinished);
     }
   }

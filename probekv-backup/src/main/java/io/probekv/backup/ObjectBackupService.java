@@ -63,7 +63,8 @@ public final class ObjectBackupService implements BackupService {
 
   private RunningJob startJob(BackupJob job) {
     JobContext context = new JobContext();
-    String description = job.spec().kind() + " job on " + Printable.escapeText(job.spec().location());
+    String description =
+        job.spec().kind() + " job on " + Printable.escapeText(job.spec().location());
     Runnable task =
         () -> {
           LOG.info("Coordinating the {}", description);
@@ -76,7 +77,8 @@ public final class ObjectBackupService implements BackupService {
   @Override
   public Reply processRanges(ClusterRequest.ProcessRanges request) {
     RangeTask task = request.task();
-    if (IntStream.of(request.rangeIndexes()).anyMatch(index -> index < 0 || index >= SlotRanges.COUNT)
+    if (IntStream.of(request.rangeIndexes())
+            .anyMatch(index -> index < 0 || index >= SlotRanges.COUNT)
         || task.threadCount() < 1
         || task.threadCount() > BackupJob.Spec.MAX_THREAD_COUNT) {
       return Reply.Failure.of(ErrorCode.ERR, "a range index or the thread count is out of range");
@@ -86,9 +88,13 @@ public final class ObjectBackupService implements BackupService {
       return new Reply.Ok();
     }
     if (!workersByTask.containsKey(task) && workersByTask.size() >= MAX_WORKER_COUNT) {
-      return Reply.Failure.of(ErrorCode.OVERLOADED, "the server runs the limit of " + MAX_WORKER_COUNT + " backup tasks");
+      return Reply.Failure.of(
+          ErrorCode.OVERLOADED,
+          "the server runs the limit of " + MAX_WORKER_COUNT + " backup tasks");
     }
-    return workersByTask.computeIfAbsent(task, unused -> new RangeWorker(server, task)).handleRequest(request.rangeIndexes());
+    return workersByTask
+        .computeIfAbsent(task, unused -> new RangeWorker(server, task))
+        .handleRequest(request.rangeIndexes());
   }
 
   private void stopWorker(RangeTask task) {

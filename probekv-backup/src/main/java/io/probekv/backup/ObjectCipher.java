@@ -1,5 +1,8 @@
 package io.probekv.backup;
 
+import com.google.crypto.tink.Aead;
+import com.google.crypto.tink.subtle.AesGcmJce;
+import com.google.crypto.tink.subtle.Hkdf;
 import io.probekv.server.backup.ObjectStoreOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -7,16 +10,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-import com.google.crypto.tink.Aead;
-import java.util.zip.CRC32C;
-import com.google.crypto.tink.subtle.AesGcmJce;
-import com.google.crypto.tink.subtle.Hkdf;
-
 /**
- * Protects an object's contents and binds them to its name: with AES-256-GCM if there is a key,
- * and otherwise with a checksum. Thread-safe.
+ * Protects an object's contents and binds them to its name: with AES-256-GCM if there is a key, and
+ * otherwise with a checksum. Thread-safe.
  */
 public final class ObjectCipher {
   static final long NO_KEY = 0;
@@ -44,12 +43,14 @@ public final class ObjectCipher {
           new AesGcmJce(deriveKey(secret, "encryption")),
           ByteBuffer.wrap(deriveKey(secret, "id")).getLong() | 1);
     } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("cannot use the key in " + keyFile + ": " + e.getMessage(), e);
+      throw new IllegalStateException(
+          "cannot use the key in " + keyFile + ": " + e.getMessage(), e);
     }
   }
 
   private static byte[] deriveKey(byte[] secret, String purpose) throws GeneralSecurityException {
-    return Hkdf.computeHkdf("HMACSHA256", secret, SIGNATURE, purpose.getBytes(StandardCharsets.US_ASCII), KEY_BYTES);
+    return Hkdf.computeHkdf(
+        "HMACSHA256", secret, SIGNATURE, purpose.getBytes(StandardCharsets.US_ASCII), KEY_BYTES);
   }
 
   /** Identifies the key without revealing it, or is {@link #NO_KEY}. */
@@ -59,7 +60,8 @@ public final class ObjectCipher {
 
   byte[] sealObject(String name, byte[] contents) {
     try {
-      byte[] body = aead == null ? contents : aead.encrypt(contents, name.getBytes(StandardCharsets.UTF_8));
+      byte[] body =
+          aead == null ? contents : aead.encrypt(contents, name.getBytes(StandardCharsets.UTF_8));
       ByteBuffer object = ByteBuffer.allocate(HEADER_BYTES + body.length + Integer.BYTES);
       object.put(SIGNATURE).putLong(keyId).put(body);
       return object.putInt(computeChecksum(name, object.array())).array();
@@ -71,8 +73,10 @@ public final class ObjectCipher {
   /** Returns the contents of {@code object}. Errors name it as {@code url}. */
   byte[] openObject(String name, String url, byte[] object) throws IOException {
     int end = object.length - Integer.BYTES;
-    if (end < HEADER_BYTES || !Arrays.equals(object, 0, SIGNATURE.length, SIGNATURE, 0, SIGNATURE.length)) {
-      throw new IOException(url + " is damaged, or is not an object of a probekv backup that this release reads");
+    if (end < HEADER_BYTES
+        || !Arrays.equals(object, 0, SIGNATURE.length, SIGNATURE, 0, SIGNATURE.length)) {
+      throw new IOException(
+          url + " is damaged, or is not an object of a probekv backup that this release reads");
     }
     if (ByteBuffer.wrap(object).getInt(end) != computeChecksum(name, object)) {
       throw new IOException(url + " is damaged: it was truncated, altered or renamed");
@@ -95,7 +99,8 @@ public final class ObjectCipher {
     }
     return keyId == NO_KEY
         ? "is encrypted, and needs --backup-key-file"
-        : "was encrypted with the key %016x, but --backup-key-file has the wrong key %016x".formatted(objectKeyId, keyId);
+        : "was encrypted with the key %016x, but --backup-key-file has the wrong key %016x"
+            .formatted(objectKeyId, keyId);
   }
 
   /** Covers {@code name}, and all of {@code object} but its last 4 bytes. */

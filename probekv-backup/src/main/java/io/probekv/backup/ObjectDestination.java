@@ -7,7 +7,9 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A continuous backup in an object store. The servers export its ranges, so it takes only changes. */
+/**
+ * A continuous backup in an object store. The servers export its ranges, so it takes only changes.
+ */
 final class ObjectDestination extends BackupDestination {
   /** Each segment costs two requests. */
   private static final long SEGMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);

@@ -67,7 +67,8 @@ final class RangeDistributor implements AutoCloseable {
   private final Map<Integer, Share> sharesByServer = new LinkedHashMap<>();
   private final Set<Integer> unfinishedRanges = new HashSet<>();
 
-  RangeDistributor(ProbeKvClient client, ConnectionOptions connectionOptions, RangeTask task, JobContext job) {
+  RangeDistributor(
+      ProbeKvClient client, ConnectionOptions connectionOptions, RangeTask task, JobContext job) {
     this.client = client;
     this.connectionOptions = connectionOptions;
     this.task = task;
@@ -75,8 +76,11 @@ final class RangeDistributor implements AutoCloseable {
   }
 
   /** Returns once each of {@code rangeIndexes} has been passed to {@code onFinished}. */
-  void processRanges(String activity, List<Integer> rangeIndexes, Consumer<RangeTask.Result> onFinished) throws IOException, InterruptedException {
-    ProgressReporter progress = new ProgressReporter(job.getMessages(), activity, rangeIndexes.size());
+  void processRanges(
+      String activity, List<Integer> rangeIndexes, Consumer<RangeTask.Result> onFinished)
+      throws IOException, InterruptedException {
+    ProgressReporter progress =
+        new ProgressReporter(job.getMessages(), activity, rangeIndexes.size());
     unfinishedRanges.addAll(rangeIndexes);
     assignRanges(rangeIndexes, Set.of());
     Set<Integer> silentIds = new HashSet<>();
@@ -85,7 +89,8 @@ final class RangeDistributor implements AutoCloseable {
       for (Share share : List.copyOf(sharesByServer.values())) {
         pollServer(share, progress, onFinished);
         if (share.isSilent()) {
-          job.getMessages().println("Server " + share.server.id() + " does not answer; others take its ranges.");
+          job.getMessages()
+              .println("Server " + share.server.id() + " does not answer; others take its ranges.");
           silentIds.add(share.server.id());
           share.closeConnection();
           sharesByServer.remove(share.server.id());
@@ -98,11 +103,15 @@ final class RangeDistributor implements AutoCloseable {
 
   private void assignRanges(List<Integer> rangeIndexes, Set<Integer> silentIds) {
     ClusterMap map = client.getClusterMap();
-    List<ServerInfo> active = map.servers().stream().filter(server -> map.isActive(server.id())).toList();
-    List<ServerInfo> answering = active.stream().filter(server -> !silentIds.contains(server.id())).toList();
+    List<ServerInfo> active =
+        map.servers().stream().filter(server -> map.isActive(server.id())).toList();
+    List<ServerInfo> answering =
+        active.stream().filter(server -> !silentIds.contains(server.id())).toList();
     List<Share> shares =
         (answering.isEmpty() ? active : answering)
-            .stream().map(server -> sharesByServer.computeIfAbsent(server.id(), id -> new Share(server))).toList();
+            .stream()
+                .map(server -> sharesByServer.computeIfAbsent(server.id(), id -> new Share(server)))
+                .toList();
     int maxShareSize = (unfinishedRanges.size() - 1) / shares.size() + 1;
     List<Integer> remoteRanges = new ArrayList<>();
     for (int index : rangeIndexes) {
@@ -114,7 +123,9 @@ final class RangeDistributor implements AutoCloseable {
       }
     }
     for (int index : remoteRanges) {
-      addRange(Collections.min(shares, Comparator.comparingInt(share -> share.rangeIndexes.size())), index);
+      addRange(
+          Collections.min(shares, Comparator.comparingInt(share -> share.rangeIndexes.size())),
+          index);
     }
   }
 
@@ -125,7 +136,9 @@ final class RangeDistributor implements AutoCloseable {
     share.rangeIndexes.add(rangeIndex);
   }
 
-  private void pollServer(Share share, ProgressReporter progress, Consumer<RangeTask.Result> onFinished) throws IOException {
+  private void pollServer(
+      Share share, ProgressReporter progress, Consumer<RangeTask.Result> onFinished)
+      throws IOException {
     CompletableFuture<Reply> pending = share.reply;
     if (pending != null && !pending.isDone()) {
       return;
@@ -140,7 +153,8 @@ final class RangeDistributor implements AutoCloseable {
         job.getMessages().println(report.delay());
       }
       for (RangeTask.Result result : report.results()) {
-        if (share.rangeIndexes.remove(result.rangeIndex()) && unfinishedRanges.remove(result.rangeIndex())) {
+        if (share.rangeIndexes.remove(result.rangeIndex())
+            && unfinishedRanges.remove(result.rangeIndex())) {
           progress.recordFinishedRange();
           onFinished.accept(result);
         }
@@ -153,9 +167,14 @@ final class RangeDistributor implements AutoCloseable {
     }
     if (!share.rangeIndexes.isEmpty()) {
       ServerConnection connection =
-          share.connection != null ? share.connection : ServerConnection.open(share.server.address(), connectionOptions);
+          share.connection != null
+              ? share.connection
+              : ServerConnection.open(share.server.address(), connectionOptions);
       share.connection = connection;
-      share.reply = connection.send(new ClusterRequest.ProcessRanges(task, share.rangeIndexes.stream().mapToInt(index -> index).toArray()));
+      share.reply =
+          connection.send(
+              new ClusterRequest.ProcessRanges(
+                  task, share.rangeIndexes.stream().mapToInt(index -> index).toArray()));
     }
   }
 
@@ -167,7 +186,9 @@ final class RangeDistributor implements AutoCloseable {
             .map(share -> share.connection)
             .filter(Objects::nonNull)
             .map(connection -> connection.send(new ClusterRequest.ProcessRanges(task, new int[0])));
-    CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new)).completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
+    CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
+        .completeOnTimeout(null, 1, TimeUnit.SECONDS)
+        .join();
     sharesByServer.values().forEach(Share::closeConnection);
   }
 }

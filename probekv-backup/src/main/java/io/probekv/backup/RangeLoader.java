@@ -44,13 +44,17 @@ final class RangeLoader {
       WriteList batch = builder.build();
       keyCount += batch.size();
       awaitBatches(pendingBatches, MAX_PENDING_BATCHES - 1);
-      pendingBatches.add(shards.loadWrites(ownerId, batch, OUTAGE_TIMEOUT).thenRun(() -> onKeysLoaded.accept(batch.size())));
+      pendingBatches.add(
+          shards
+              .loadWrites(ownerId, batch, OUTAGE_TIMEOUT)
+              .thenRun(() -> onKeysLoaded.accept(batch.size())));
     }
     awaitBatches(pendingBatches, 0);
     return keyCount;
   }
 
-  private static void awaitBatches(ArrayDeque<CompletableFuture<?>> pendingBatches, int maxPendingCount) throws IOException {
+  private static void awaitBatches(
+      ArrayDeque<CompletableFuture<?>> pendingBatches, int maxPendingCount) throws IOException {
     while (pendingBatches.size() > maxPendingCount) {
       SlotRanges.awaitValue(pendingBatches.remove());
     }

@@ -1,13 +1,12 @@
 package io.probekv.backup;
 
-import java.util.Collections;
-
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
@@ -49,7 +48,7 @@ final class RangeReader {
   private final RestorePoint point;
   private final int rangeIndex;
   private final Iterator<StoredBlocks> parts;
- private Iterator<BackupBlock> pages = Collections.emptyIterator();
+  private Iterator<BackupBlock> pages = Collections.emptyIterator();
   private final TreeMap<Key, KeyChanges> changesByKey = new TreeMap<>();
   private final ArrayDeque<BackupEntry> snapshotEntries = new ArrayDeque<>();
   private int nextBucketSlot;
@@ -98,9 +97,8 @@ final class RangeReader {
 
   private void loadInputs(long snapshotTimestamp) throws IOException {
     while (snapshotEntries.isEmpty() && (pages.hasNext() || parts.hasNext())) {
- pages = pages.hasNext() ? pages : parts.next().readBlocks().iterator();
-      for (BackupEntry entry :
-          BackupBlock.decodePage(pages.next(), snapshotTimestamp)) {
+      pages = pages.hasNext() ? pages : parts.next().readBlocks().iterator();
+      for (BackupEntry entry : BackupBlock.decodePage(pages.next(), snapshotTimestamp)) {
         if (SlotRanges.findIndex(entry.key()) == rangeIndex
             && entry.key().startsWith(point.prefix)) {
           snapshotEntries.add(entry);

@@ -47,7 +47,8 @@ final class RangeWorker {
   /** Adds those of {@code rangeIndexes} that are new, and reports the progress of all. */
   Reply handleRequest(int[] rangeIndexes) {
     lastRequestNanos = System.nanoTime();
-    List<Integer> added = IntStream.of(rangeIndexes).filter(index -> !acceptedRanges.get(index)).boxed().toList();
+    List<Integer> added =
+        IntStream.of(rangeIndexes).filter(index -> !acceptedRanges.get(index)).boxed().toList();
     added.forEach(acceptedRanges::set);
     synchronized (pendingRanges) {
       pendingRanges.addAll(added);
@@ -85,7 +86,8 @@ final class RangeWorker {
     }
   }
 
-  private void processRanges(ProbeKvClient client, ObjectBackup backup, List<Integer> batch) throws IOException, InterruptedException {
+  private void processRanges(ProbeKvClient client, ObjectBackup backup, List<Integer> batch)
+      throws IOException, InterruptedException {
     switch (task.action()) {
       case EXPORT -> processEach(batch, index -> exportRange(client, backup, index));
       case VERIFY ->
@@ -99,25 +101,38 @@ final class RangeWorker {
       case LOAD -> {
         BackupIndex index = backup.openIndex(false);
         if (index.getState().resolvedTimestamp() < task.timestamp()) {
-          throw Objects.requireNonNullElse(index.findDamage(), new IOException(task.location() + " was changed during the restore"));
+          throw Objects.requireNonNullElse(
+              index.findDamage(),
+              new IOException(task.location() + " was changed during the restore"));
         }
         try (RestorePoint point =
-            new RestorePoint(index, task.timestamp(), task.prefix(), batch, ServerAccess.MAX_BUFFERED_BYTES, ServerAccess.getTemporaryDirectory())) {
-          processEach(batch, new RangeLoader(client, point, task.ownerId(), keyCount::addAndGet)::loadRange);
+            new RestorePoint(
+                index,
+                task.timestamp(),
+                task.prefix(),
+                batch,
+                ServerAccess.MAX_BUFFERED_BYTES,
+                ServerAccess.getTemporaryDirectory())) {
+          processEach(
+              batch,
+              new RangeLoader(client, point, task.ownerId(), keyCount::addAndGet)::loadRange);
         }
       }
     }
   }
 
-  private void processEach(List<Integer> batch, SlotRanges.CountingTask rangeTask) throws IOException, InterruptedException {
+  private void processEach(List<Integer> batch, SlotRanges.CountingTask rangeTask)
+      throws IOException, InterruptedException {
     SlotRanges.countKeys(batch, task.threadCount(), rangeTask, results::add);
   }
 
   /** The next page is read while this thread compresses and writes the last. */
-  private long exportRange(ProbeKvClient client, ObjectBackup backup, int rangeIndex) throws IOException {
+  private long exportRange(ProbeKvClient client, ObjectBackup backup, int rangeIndex)
+      throws IOException {
     ObjectBackup.RangeWriter writer = backup.new RangeWriter(rangeIndex);
     long rangeKeyCount = 0;
-    CompletableFuture<ScanPage> nextPage = readPage(client, backup, SlotRanges.createCursor(rangeIndex));
+    CompletableFuture<ScanPage> nextPage =
+        readPage(client, backup, SlotRanges.createCursor(rangeIndex));
     for (int pageIndex = 0; nextPage != null; pageIndex++) {
       ScanPage page = SlotRanges.awaitValue(nextPage);
       byte[] cursor = page.nextCursor();
@@ -129,8 +144,11 @@ final class RangeWorker {
     return rangeKeyCount;
   }
 
-  private static CompletableFuture<ScanPage> readPage(ProbeKvClient client, ObjectBackup backup, byte[] cursor) {
+  private static CompletableFuture<ScanPage> readPage(
+      ProbeKvClient client, ObjectBackup backup, byte[] cursor) {
     return client.runTransactionAsync(
-        backup.getScanOptions(), transaction -> transaction.scanPage(SnapshotScanner.ALL_KEYS, cursor, Limits.MAX_SCAN_PAGE_KEYS));
+        backup.getScanOptions(),
+        transaction ->
+            transaction.scanPage(SnapshotScanner.ALL_KEYS, cursor, Limits.MAX_SCAN_PAGE_KEYS));
   }
 }

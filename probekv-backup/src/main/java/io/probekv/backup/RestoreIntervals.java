@@ -32,8 +32,8 @@ final class RestoreIntervals {
     RestoreIntervals intervals = new RestoreIntervals();
     for (BackupIndex.ChangeBlock block : index.listChangeBlocks()) {
       block.forEachEntry(intervals::addEntry);
-}
-return intervals;
+    }
+    return intervals;
   }
 
   /** Adds a marker's {@code key} whose creation may precede the first entry. */

@@ -47,13 +47,20 @@ final class RestoreLock {
    * @param loadedRanges a {@link BitSet}, which only the first shard keeps current
    */
   record Progress(
-      BackupBlock.Header backup, long timestamp, long jobId, Phase phase, long epochId, byte[] loadedRanges, long keyCount) {
+      BackupBlock.Header backup,
+      long timestamp,
+      long jobId,
+      Phase phase,
+      long epochId,
+      byte[] loadedRanges,
+      long keyCount) {
     Progress withPhase(Phase newPhase) {
       return new Progress(backup, timestamp, jobId, newPhase, epochId, loadedRanges, keyCount);
     }
 
     Progress withRanges(long newEpochId, BitSet ranges, long newKeyCount) {
-      return new Progress(backup, timestamp, jobId, phase, newEpochId, ranges.toByteArray(), newKeyCount);
+      return new Progress(
+          backup, timestamp, jobId, phase, newEpochId, ranges.toByteArray(), newKeyCount);
     }
   }
 
@@ -86,12 +93,17 @@ final class RestoreLock {
 
   /** Returns the mode of an earlier restore that has not ended after it began to load, or null. */
   @Nullable WriteMode findUnfinishedMode() {
-    return initialModes.stream().filter(mode -> hasPhase(mode, Phase.LOADING)).findFirst().orElse(null);
+    return initialModes.stream()
+        .filter(mode -> hasPhase(mode, Phase.LOADING))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the last restore if it is complete on the first shard, or null. */
   @Nullable Progress findCompleteRestore() {
-    return hasPhase(initialModes.get(0), Phase.COMPLETE) ? decodeProgress(initialModes.get(0)) : null;
+    return hasPhase(initialModes.get(0), Phase.COMPLETE)
+        ? decodeProgress(initialModes.get(0))
+        : null;
   }
 
   /** Returns null if {@code mode} is not a restore's. */
@@ -109,8 +121,10 @@ final class RestoreLock {
   /** Starts a restore. It replaces one that was interrupted before it began to load. */
   void acquire(Progress checking) throws IOException {
     progress = checking;
-    List<WriteMode> modes = listModes(shards.sendToAll(new ShardRequest.SetWriteMode(createMode(), 0), OUTAGE_TIMEOUT));
-    if (!modes.stream().allMatch(this::isOwn) && modes.stream().allMatch(mode -> hasPhase(mode, Phase.CHECKING))) {
+    List<WriteMode> modes =
+        listModes(shards.sendToAll(new ShardRequest.SetWriteMode(createMode(), 0), OUTAGE_TIMEOUT));
+    if (!modes.stream().allMatch(this::isOwn)
+        && modes.stream().allMatch(mode -> hasPhase(mode, Phase.CHECKING))) {
       modes = replaceOwners(modes);
     }
     if (!modes.stream().allMatch(this::isOwn)) {
@@ -127,7 +141,8 @@ final class RestoreLock {
       return false;
     }
     if (modes.stream().anyMatch(mode -> hasPhase(mode, Phase.CANCELLED))) {
-      throw new IllegalStateException("the restore was cancelled; finish that with 'probekv restore --cancel'");
+      throw new IllegalStateException(
+          "the restore was cancelled; finish that with 'probekv restore --cancel'");
     }
     requireOwn(modes);
     return true;
@@ -135,7 +150,8 @@ final class RestoreLock {
 
   /** Ends any restore, and returns false if there was none. */
   boolean cancel() throws IOException {
-    WriteMode restricted = initialModes.stream().filter(WriteMode::isRestricted).findFirst().orElse(null);
+    WriteMode restricted =
+        initialModes.stream().filter(WriteMode::isRestricted).findFirst().orElse(null);
     if (restricted == null) {
       return false;
     }
@@ -177,7 +193,8 @@ final class RestoreLock {
     Progress current = getProgress();
     BitSet ranges = BitSet.valueOf(current.loadedRanges());
     ranges.set(result.rangeIndex());
-    progress = current.withRanges(current.epochId(), ranges, current.keyCount() + result.keyCount());
+    progress =
+        current.withRanges(current.epochId(), ranges, current.keyCount() + result.keyCount());
     if (System.nanoTime() - nextSaveNanos >= 0) {
       nextSaveNanos = System.nanoTime() + SAVE_INTERVAL_NANOS;
       // If it is lost, a later run loads more ranges again.
@@ -192,20 +209,28 @@ final class RestoreLock {
 
   private List<WriteMode> replaceOwners(List<WriteMode> modes) throws IOException {
     List<WriteMode> newModes = modes;
-    for (long replacedId : modes.stream().filter(WriteMode::isRestricted).map(WriteMode::ownerId).distinct().toList()) {
+    for (long replacedId :
+        modes.stream()
+            .filter(WriteMode::isRestricted)
+            .map(WriteMode::ownerId)
+            .distinct()
+            .toList()) {
       newModes = listModes(shards.sendToAll(createChange(replacedId), OUTAGE_TIMEOUT));
     }
     return newModes;
   }
 
   private ShardRequest createChange(long replacedOwnerId) {
-    return new ShardRequest.SetWriteMode(createMode(), replacedOwnerId, /* requiresRestriction= */ true);
+    return new ShardRequest.SetWriteMode(
+        createMode(), replacedOwnerId, /* requiresRestriction= */ true);
   }
 
   private WriteMode createMode() {
     Progress current = getProgress();
     return new WriteMode(
-        current.phase() == Phase.CHECKING || current.phase() == Phase.LOADING ? WriteMode.Kind.RESTORING : WriteMode.Kind.READ_WRITE,
+        current.phase() == Phase.CHECKING || current.phase() == Phase.LOADING
+            ? WriteMode.Kind.RESTORING
+            : WriteMode.Kind.READ_WRITE,
         ownerId,
         prefix,
         "restore:" + Base64.getEncoder().encodeToString(CODEC.encode(current)));
@@ -221,7 +246,8 @@ final class RestoreLock {
     }
   }
 
-  private static List<WriteMode> listModes(CompletableFuture<List<ShardResult>> results) throws IOException {
+  private static List<WriteMode> listModes(CompletableFuture<List<ShardResult>> results)
+      throws IOException {
     return SlotRanges.awaitValue(results).stream().map(ShardResult::mode).toList();
   }
 

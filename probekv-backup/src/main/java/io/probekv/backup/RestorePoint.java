@@ -1,7 +1,5 @@
 package io.probekv.backup;
 
-import java.util.BitSet;
-
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.feed.FeedEntry;
@@ -10,6 +8,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -24,16 +23,21 @@ final class RestorePoint implements Closeable {
   final Key prefix;
   final ChangeBuckets changes;
   private final List<IdlePeriod> idlePeriods = new ArrayList<>();
-private final BitSet ranges = new BitSet();
+  private final BitSet ranges = new BitSet();
 
   /** Collects the changes of {@code rangeIndexes}. {@code timestamp} must be restorable. */
   RestorePoint(
-      BackupIndex index, long timestamp, Key prefix, List<Integer> rangeIndexes, long maxBufferedBytes, Path temporaryDirectory)
+      BackupIndex index,
+      long timestamp,
+      Key prefix,
+      List<Integer> rangeIndexes,
+      long maxBufferedBytes,
+      Path temporaryDirectory)
       throws IOException {
     this.index = index;
     this.timestamp = timestamp;
     this.prefix = prefix;
-rangeIndexes.forEach(ranges::set);
+    rangeIndexes.forEach(ranges::set);
     List<BackupIndex.ChangeBlock> blocks =
         index.listChangeBlocks().stream()
             .filter(block -> block.afterTimestamp() < timestamp)
@@ -46,8 +50,8 @@ rangeIndexes.forEach(ranges::set);
     try {
       for (BackupIndex.ChangeBlock block : blocks) {
         block.forEachEntry(this::addChanges);
-}
-changes.divideLargeBuckets();
+      }
+      changes.divideLargeBuckets();
     } catch (IOException | RuntimeException e) {
       changes.close();
       throw e;
@@ -70,7 +74,8 @@ changes.divideLargeBuckets();
     for (Write write : writes) {
       // A range's snapshot includes the commits up to its timestamp.
       if (commitTimestamp > getSnapshotTimestamp(SlotRanges.findIndex(write.key()))
-          && ranges.get(SlotRanges.findIndex(write.key())) && write.key().startsWith(prefix)) {
+          && ranges.get(SlotRanges.findIndex(write.key()))
+          && write.key().startsWith(prefix)) {
         changes.addChange(new ChangeBuckets.Change(commitTimestamp, write));
       }
     }

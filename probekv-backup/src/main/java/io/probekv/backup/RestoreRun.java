@@ -32,7 +32,11 @@ public final class RestoreRun {
 
     /** Loads each of {@code rangeIndexes} as of {@code timestamp}, and reports it once. */
     void loadRanges(
-        BackupIndex index, long timestamp, long ownerId, List<Integer> rangeIndexes, Consumer<RangeTask.Result> onLoaded)
+        BackupIndex index,
+        long timestamp,
+        long ownerId,
+        List<Integer> rangeIndexes,
+        Consumer<RangeTask.Result> onLoaded)
         throws IOException, InterruptedException;
   }
 
@@ -42,7 +46,8 @@ public final class RestoreRun {
   private final long jobId;
 
   /** A job resumes its own earlier run without {@code --resume}. A command has the id 0. */
-  public RestoreRun(ProbeKvClient client, ClientOptions clientOptions, RestoreOptions options, long jobId) {
+  public RestoreRun(
+      ProbeKvClient client, ClientOptions clientOptions, RestoreOptions options, long jobId) {
     this.client = client;
     this.clientOptions = clientOptions;
     this.options = options;
@@ -53,7 +58,8 @@ public final class RestoreRun {
   public String restoreBackup(Source source) throws IOException, InterruptedException {
     RestoreLock lock = new RestoreLock(client, options.prefix());
     WriteMode unfinished = lock.findUnfinishedMode();
-    RestoreLock.Progress earlier = unfinished == null ? null : RestoreLock.decodeProgress(unfinished);
+    RestoreLock.Progress earlier =
+        unfinished == null ? null : RestoreLock.decodeProgress(unfinished);
     RestoreLock.Progress complete = lock.findCompleteRestore();
     if (earlier == null && complete != null && isOwnJob(complete)) {
       return describeSuccess(complete.keyCount(), complete.timestamp());
@@ -75,7 +81,11 @@ public final class RestoreRun {
     String interval = RestoreIntervals.readFrom(index).findInterval(timestamp);
     if (interval != null && !options.allowsPartialData()) {
       throw new IllegalStateException(
-          "in " + index.getName() + ", " + interval + "; choose another --time, or pass --allow-partial");
+          "in "
+              + index.getName()
+              + ", "
+              + interval
+              + "; choose another --time, or pass --allow-partial");
     }
     TargetTime.advancePast(client, clientOptions, options.prefix(), timestamp);
     if (earlier == null) {
@@ -85,7 +95,8 @@ public final class RestoreRun {
       loadKeys(lock, source, index, interval != null);
     }
     lock.setPhase(RestoreLock.Phase.COMPLETE);
-    return describeSuccess(lock.getProgress().keyCount(), index.getWallClocks().convertToUnixMicros(timestamp));
+    return describeSuccess(
+        lock.getProgress().keyCount(), index.getWallClocks().convertToUnixMicros(timestamp));
   }
 
   /** Ends an interrupted restore, and returns the message of success. */
@@ -101,9 +112,17 @@ public final class RestoreRun {
     return jobId != 0 && progress.jobId() == jobId;
   }
 
-  private void startRestore(RestoreLock lock, BackupIndex index, long timestamp) throws IOException {
+  private void startRestore(RestoreLock lock, BackupIndex index, long timestamp)
+      throws IOException {
     lock.acquire(
-        new RestoreLock.Progress(index.getState().header(), timestamp, jobId, RestoreLock.Phase.CHECKING, lock.getEpochId(), new byte[0], 0));
+        new RestoreLock.Progress(
+            index.getState().header(),
+            timestamp,
+            jobId,
+            RestoreLock.Phase.CHECKING,
+            lock.getEpochId(),
+            new byte[0],
+            0));
     try {
       // An application may have written since the first check.
       requireNoKeys();
@@ -117,12 +136,16 @@ public final class RestoreRun {
   private void loadKeys(RestoreLock lock, Source source, BackupIndex index, boolean isPartial)
       throws IOException, InterruptedException {
     long timestamp = lock.getProgress().timestamp();
-    Key marker = Key.of(RestoreIntervals.MARKER_PREFIX + "%016x-%s".formatted(index.getState().header().backupId(), timestamp));
+    Key marker =
+        Key.of(
+            RestoreIntervals.MARKER_PREFIX
+                + "%016x-%s".formatted(index.getState().header().backupId(), timestamp));
     try {
       writeMarker(lock, new Write.Put(marker, new byte[] {'1'}, 0));
       do {
         BitSet loaded = BitSet.valueOf(lock.getProgress().loadedRanges());
-        List<Integer> missing = SlotRanges.listIndexes(options.prefix()).stream().filter(i -> !loaded.get(i)).toList();
+        List<Integer> missing =
+            SlotRanges.listIndexes(options.prefix()).stream().filter(i -> !loaded.get(i)).toList();
         source.loadRanges(index, timestamp, lock.getOwnerId(), missing, lock::recordRange);
       } while (!lock.confirmRanges());
       // The prefix may have excluded the marker of the source's incomplete restore.
@@ -141,25 +164,33 @@ public final class RestoreRun {
   private void writeMarker(RestoreLock lock, Write write) throws IOException {
     if (write.key().startsWith(options.prefix())) {
       SlotRanges.awaitValue(
-          ShardControl.of(client).loadWrites(lock.getOwnerId(), WriteList.copyOf(List.of(write)), Duration.ofMinutes(2)));
+          ShardControl.of(client)
+              .loadWrites(
+                  lock.getOwnerId(), WriteList.copyOf(List.of(write)), Duration.ofMinutes(2)));
     } else {
       lock.checkOwner();
-      client.runTransactionWithoutResult(TransactionOptions.DEFAULT.withIdempotent(true), transaction -> transaction.write(write));
+      client.runTransactionWithoutResult(
+          TransactionOptions.DEFAULT.withIdempotent(true), transaction -> transaction.write(write));
     }
   }
 
   /** Damage is never skipped silently: only an explicit time before it is restored. */
-  private long chooseTimestamp(BackupIndex index, RestoreLock.@Nullable Progress earlier) throws IOException {
+  private long chooseTimestamp(BackupIndex index, RestoreLock.@Nullable Progress earlier)
+      throws IOException {
     BackupState state = index.getState();
-    Long requested = earlier != null && earlier.backup().equals(state.header()) ? Long.valueOf(earlier.timestamp()) : null;
+    Long requested =
+        earlier != null && earlier.backup().equals(state.header())
+            ? Long.valueOf(earlier.timestamp())
+            : null;
     if (!options.time().isEmpty()) {
       long time = parseTime(options.time());
-      requested = isTimestamp(options.time()) ? time : index.getWallClocks().convertToTimestamp(time);
+      requested =
+          isTimestamp(options.time()) ? time : index.getWallClocks().convertToTimestamp(time);
     }
     if (requested == null || requested > state.resolvedTimestamp()) {
- index.requireUndamaged();
-}
-if (requested == null) {
+      index.requireUndamaged();
+    }
+    if (requested == null) {
       return state.resolvedTimestamp();
     }
     if (requested < state.getEarliestTimestamp() || requested > state.resolvedTimestamp()) {
@@ -185,10 +216,14 @@ if (requested == null) {
     }
     try {
       Instant instant = OffsetDateTime.parse(text).toInstant();
-      return Math.addExact(Math.multiplyExact(instant.getEpochSecond(), 1_000_000L), instant.getNano() / 1000);
+      return Math.addExact(
+          Math.multiplyExact(instant.getEpochSecond(), 1_000_000L), instant.getNano() / 1000);
     } catch (DateTimeParseException | ArithmeticException e) {
       throw new IllegalArgumentException(
-          "--time '" + text + "' is not an ISO-8601 time with a zone offset, such as 2027-01-08T14:30:00Z", e);
+          "--time '"
+              + text
+              + "' is not an ISO-8601 time with a zone offset, such as 2027-01-08T14:30:00Z",
+          e);
     }
   }
 
@@ -197,7 +232,9 @@ if (requested == null) {
       if (!SnapshotScanner.readFirstKeys(client, scanned).entries().isEmpty()) {
         throw new IllegalStateException(
             "the cluster is not empty"
-                + (options.prefix().getKeyLength() == 0 ? "" : ": it has keys that start with " + scanned)
+                + (options.prefix().getKeyLength() == 0
+                    ? ""
+                    : ": it has keys that start with " + scanned)
                 + "; restore into a new cluster");
       }
     }
@@ -210,6 +247,7 @@ if (requested == null) {
   }
 
   private static String describeSuccess(long keyCount, long unixMicros) {
-    return String.format(Locale.ROOT, "Restored %,d keys as of %s", keyCount, FeedCursor.toInstant(unixMicros));
+    return String.format(
+        Locale.ROOT, "Restored %,d keys as of %s", keyCount, FeedCursor.toInstant(unixMicros));
   }
 }

@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.ResponseInputStream;
@@ -50,7 +49,8 @@ final class S3ObjectStore implements ObjectStore {
   private final S3Location location;
   private final Duration outageTimeout;
   private final RetryListener listener;
-  private final DefaultCredentialsProvider credentials = DefaultCredentialsProvider.builder().build();
+  private final DefaultCredentialsProvider credentials =
+      DefaultCredentialsProvider.builder().build();
   private final S3Client client;
 
   S3ObjectStore(URI endpoint, S3Location location, Duration outageTimeout, RetryListener listener) {
@@ -63,7 +63,10 @@ final class S3ObjectStore implements ObjectStore {
     } catch (SdkException e) {
       credentials.close();
       throw new IllegalStateException(
-          "found no AWS credentials for " + endpoint + "; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or another standard source", e);
+          "found no AWS credentials for "
+              + endpoint
+              + "; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or another standard source",
+          e);
     }
     client =
         S3Client.builder()
@@ -76,7 +79,10 @@ final class S3ObjectStore implements ObjectStore {
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .overrideConfiguration(
-                overrides -> overrides.retryStrategy(AwsRetryStrategy.doNotRetry()).apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
+                overrides ->
+                    overrides
+                        .retryStrategy(AwsRetryStrategy.doNotRetry())
+                        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
             .build();
   }
 
@@ -97,11 +103,13 @@ final class S3ObjectStore implements ObjectStore {
 
   private byte @Nullable [] downloadObject(String name) throws IOException {
     try (ResponseInputStream<GetObjectResponse> input =
-        client.getObject(request -> request.bucket(location.bucket()).key(location.prefix() + name))) {
+        client.getObject(
+            request -> request.bucket(location.bucket()).key(location.prefix() + name))) {
       Long length = input.response().contentLength();
       if (length == null || length > MAX_OBJECT_BYTES) {
         input.abort();
-        throw new IllegalStateException(location + "/" + name + " is damaged: its size is " + length);
+        throw new IllegalStateException(
+            location + "/" + name + " is damaged: its size is " + length);
       }
       byte[] contents = new byte[length.intValue()];
       new DataInputStream(input).readFully(contents);
@@ -119,7 +127,10 @@ final class S3ObjectStore implements ObjectStore {
         () ->
             client.putObject(
                 request -> request.bucket(location.bucket()).key(location.prefix() + name),
-                RequestBody.fromContentProvider(() -> new ByteArrayInputStream(contents), contents.length, "application/octet-stream")));
+                RequestBody.fromContentProvider(
+                    () -> new ByteArrayInputStream(contents),
+                    contents.length,
+                    "application/octet-stream")));
   }
 
   @Override
@@ -129,18 +140,32 @@ final class S3ObjectStore implements ObjectStore {
         "list",
         directory,
         () ->
-            client.listObjectsV2Paginator(request -> request.bucket(location.bucket()).prefix(prefix)).contents().stream()
+            client
+                .listObjectsV2Paginator(request -> request.bucket(location.bucket()).prefix(prefix))
+                .contents()
+                .stream()
                 .map(object -> object.key().substring(prefix.length()))
                 .toList());
   }
 
-  private <T extends @Nullable Object> T sendWithRetries(String verb, String name, Request<T> request) throws IOException {
+  private <T extends @Nullable Object> T sendWithRetries(
+      String verb, String name, Request<T> request) throws IOException {
     long deadlineNanos = System.nanoTime() + outageTimeout.toNanos();
     for (long delayMs = 50; ; delayMs = Math.min(MAX_RETRY_DELAY_MS, 2 * delayMs)) {
       try {
         return request.send();
       } catch (SdkException | IOException | UncheckedIOException e) {
-        String message = "cannot " + verb + " " + location + "/" + name + " at " + endpoint + ": " + describeFailure(e);
+        String message =
+            "cannot "
+                + verb
+                + " "
+                + location
+                + "/"
+                + name
+                + " at "
+                + endpoint
+                + ": "
+                + describeFailure(e);
         if (!isTransient(e) || System.nanoTime() - deadlineNanos >= 0) {
           throw new IOException(message, e);
         }
@@ -159,12 +184,18 @@ final class S3ObjectStore implements ObjectStore {
     return !(failure instanceof S3Exception refusal)
         || refusal.statusCode() >= 500
         || TRANSIENT_STATUS_CODES.contains(refusal.statusCode())
-        || (refusal.awsErrorDetails() != null && "RequestTimeout".equals(refusal.awsErrorDetails().errorCode()));
+        || (refusal.awsErrorDetails() != null
+            && "RequestTimeout".equals(refusal.awsErrorDetails().errorCode()));
   }
 
   private static String describeFailure(Exception failure) {
     if (failure instanceof S3Exception refusal && refusal.awsErrorDetails() != null) {
-      return "HTTP " + refusal.statusCode() + " " + refusal.awsErrorDetails().errorCode() + ": " + refusal.awsErrorDetails().errorMessage();
+      return "HTTP "
+          + refusal.statusCode()
+          + " "
+          + refusal.awsErrorDetails().errorCode()
+          + ": "
+          + refusal.awsErrorDetails().errorMessage();
     }
     Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
     return Objects.requireNonNullElse(cause.getMessage(), cause.toString());

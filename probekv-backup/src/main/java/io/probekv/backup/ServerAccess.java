@@ -26,26 +26,35 @@ record ServerAccess(BackupService.Settings settings) {
   private static final int MAX_MESSAGE_LENGTH = 2000;
 
   ClientOptions createClientOptions() {
-    ClientOptions options = ClientOptions.DEFAULT.withThreadCount(2).withClusterId(ClusterMap.formatClusterId(settings.clusterId()));
-    return settings.tlsDirectory() == null ? options : options.withCredentials(settings.tlsDirectory());
+    ClientOptions options =
+        ClientOptions.DEFAULT
+            .withThreadCount(2)
+            .withClusterId(ClusterMap.formatClusterId(settings.clusterId()));
+    return settings.tlsDirectory() == null
+        ? options
+        : options.withCredentials(settings.tlsDirectory());
   }
 
   ProbeKvClient connectClient() throws InterruptedException {
     return OutageRetries.retryUntilAvailable(
-        () -> ProbeKvClient.connect(settings.address(), createClientOptions()), new PrintWriter(java.io.Writer.nullWriter()));
+        () -> ProbeKvClient.connect(settings.address(), createClientOptions()),
+        new PrintWriter(java.io.Writer.nullWriter()));
   }
 
   URI getEndpoint() {
     if (settings.endpoint() == null) {
-      throw new IllegalStateException("server " + settings.serverId() + " was started without --s3-endpoint");
+      throw new IllegalStateException(
+          "server " + settings.serverId() + " was started without --s3-endpoint");
     }
     return settings.endpoint();
   }
 
-  BackupObjects openObjects(String locationText, S3ObjectStore.RetryListener listener) throws IOException {
+  BackupObjects openObjects(String locationText, S3ObjectStore.RetryListener listener)
+      throws IOException {
     S3Location location = S3Location.parseLocation(locationText);
     ObjectCipher cipher = ObjectCipher.loadFrom(settings.keyFile());
-    return new BackupObjects(location, new S3ObjectStore(getEndpoint(), location, OUTAGE_TIMEOUT, listener), cipher);
+    return new BackupObjects(
+        location, new S3ObjectStore(getEndpoint(), location, OUTAGE_TIMEOUT, listener), cipher);
   }
 
   static Path getTemporaryDirectory() {
@@ -61,7 +70,8 @@ record ServerAccess(BackupService.Settings settings) {
 
   static String describeError(Exception error) {
     LOG.debug("A backup's task has ended", error);
-    String message = Printable.escapeText(Objects.requireNonNullElse(error.getMessage(), error.toString()));
+    String message =
+        Printable.escapeText(Objects.requireNonNullElse(error.getMessage(), error.toString()));
     return message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH));
   }
 }

@@ -1,21 +1,20 @@
 package io.probekv.backup;
 
-import io.probekv.protocol.backup.RangeTask;
-import java.io.InterruptedIOException;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-
 import io.probekv.protocol.Key;
 import io.probekv.protocol.SlotCursor;
+import io.probekv.protocol.backup.RangeTask;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** The equal ranges of slots that are backed up, restored and compared independently. */
@@ -79,9 +78,16 @@ final class SlotRanges {
   }
 
   /** Like {@link #processRanges}. {@code onFinished} runs on the threads. */
-  static void countKeys(List<Integer> rangeIndexes, int threadCount, CountingTask task, Consumer<RangeTask.Result> onFinished)
+  static void countKeys(
+      List<Integer> rangeIndexes,
+      int threadCount,
+      CountingTask task,
+      Consumer<RangeTask.Result> onFinished)
       throws IOException, InterruptedException {
-    processRanges(rangeIndexes, threadCount, index -> onFinished.accept(new RangeTask.Result(index, task.processRange(index))));
+    processRanges(
+        rangeIndexes,
+        threadCount,
+        index -> onFinished.accept(new RangeTask.Result(index, task.processRange(index))));
   }
 
   private static boolean processUnlessFailed(Task task, int rangeIndex, AtomicBoolean hasFailed)

@@ -66,7 +66,14 @@ abstract class BackupFixture {
   final List<BackupEntry> readEntries(BackupIndex index, long timestamp, String prefix)
       throws IOException {
     List<BackupEntry> entries = new ArrayList<>();
-    try (RestorePoint point = new RestorePoint(index, timestamp, Key.of(prefix), SlotRanges.listIndexes(Key.of(prefix)), 20, directory)) {
+    try (RestorePoint point =
+        new RestorePoint(
+            index,
+            timestamp,
+            Key.of(prefix),
+            SlotRanges.listIndexes(Key.of(prefix)),
+            20,
+            directory)) {
       for (int rangeIndex : point.listRanges()) {
         RangeReader reader = point.openRange(rangeIndex);
         for (BackupEntry entry; (entry = reader.readEntry()) != null; ) {

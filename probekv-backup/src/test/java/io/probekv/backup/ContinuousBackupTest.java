@@ -148,7 +148,12 @@ class ContinuousBackupTest extends BackupFixture {
     Path sortDirectory = Files.createDirectory(directory.resolve("sort"));
     try (RestorePoint point =
             new RestorePoint(
-                BackupIndex.verifyBackup(backup), START + 40, Key.of("new"), SlotRanges.listIndexes(Key.of("new")), 1, sortDirectory);
+                BackupIndex.verifyBackup(backup),
+                START + 40,
+                Key.of("new"),
+                SlotRanges.listIndexes(Key.of("new")),
+                1,
+                sortDirectory);
         Stream<Path> paths = Files.walk(sortDirectory)) {
       Path file = paths.filter(Files::isRegularFile).findFirst().orElseThrow();
       String contents = Files.readString(file, StandardCharsets.ISO_8859_1);

@@ -1,5 +1,8 @@
 package io.probekv.backup;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.probekv.client.ScanPage;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
@@ -15,15 +18,11 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.zip.CRC32C;
 
 /** The objects of a backup: whatever happens to one, a reader gets an error and no wrong data. */
 final class ObjectBackupTest {
@@ -48,7 +47,10 @@ final class ObjectBackupTest {
 
         @Override
         public List<String> listObjects(String parent) {
-          return objectsByName.keySet().stream().filter(name -> name.startsWith(parent + "/")).map(name -> name.substring(parent.length() + 1)).toList();
+          return objectsByName.keySet().stream()
+              .filter(name -> name.startsWith(parent + "/"))
+              .map(name -> name.substring(parent.length() + 1))
+              .toList();
         }
 
         @Override
@@ -66,8 +68,11 @@ final class ObjectBackupTest {
       byte[] intact = objectsByName.get(name);
       byte[] altered = intact.clone();
       altered[intact.length / 2] ^= 1;
-      byte[] other = Objects.requireNonNullElse(objectsByName.higherEntry(name), objectsByName.firstEntry()).getValue();
-      for (byte[] damaged : List.of(Arrays.copyOf(intact, intact.length - 1), new byte[0], altered, other)) {
+      byte[] other =
+          Objects.requireNonNullElse(objectsByName.higherEntry(name), objectsByName.firstEntry())
+              .getValue();
+      for (byte[] damaged :
+          List.of(Arrays.copyOf(intact, intact.length - 1), new byte[0], altered, other)) {
         objectsByName.put(name, damaged);
         assertThatThrownBy(() -> verifyBackup(secret)).hasMessageContaining(name + " is damaged");
       }
@@ -88,7 +93,8 @@ final class ObjectBackupTest {
     checksum.update(header, 0, header.length - 4);
     ByteBuffer.wrap(header).putInt(header.length - 4, (int) checksum.getValue());
 
-    assertThatThrownBy(() -> verifyBackup(secret)).hasMessageContaining("altered after its encryption");
+    assertThatThrownBy(() -> verifyBackup(secret))
+        .hasMessageContaining("altered after its encryption");
   }
 
   @Test
@@ -111,7 +117,9 @@ final class ObjectBackupTest {
 
     BackupIndex index = verifyBackup("");
 
-    assertThat(index.listChangeBlocks()).extracting(block -> block.afterTimestamp() - START).containsExactly(0L, 10L, 20L);
+    assertThat(index.listChangeBlocks())
+        .extracting(block -> block.afterTimestamp() - START)
+        .containsExactly(0L, 10L, 20L);
     assertThat(index.getState().resolvedTimestamp()).isEqualTo(START + 30);
   }
 
@@ -129,12 +137,20 @@ final class ObjectBackupTest {
   /** Writes one range, of two objects, and three segments. */
   private ObjectBackup writeBackup(String secret) throws IOException {
     ObjectBackup backup =
-        ObjectBackup.createBackup(openObjects(secret), new ObjectBackup.Header(new BackupBlock.Header(1, 3, START), true));
+        ObjectBackup.createBackup(
+            openObjects(secret),
+            new ObjectBackup.Header(new BackupBlock.Header(1, 3, START), true));
     byte[] incompressible = new byte[ObjectBackup.TARGET_OBJECT_BYTES];
     new Random(1).nextBytes(incompressible);
     ObjectBackup.RangeWriter writer = backup.new RangeWriter(RANGE_INDEX);
     writer.writePage(
-        BackupBlock.Keys.ofPage(RANGE_INDEX, 0, new ScanPage(List.of(new ScanEntry(KEY, incompressible, 0, ValueKind.PLAIN)), new byte[1], START)));
+        BackupBlock.Keys.ofPage(
+            RANGE_INDEX,
+            0,
+            new ScanPage(
+                List.of(new ScanEntry(KEY, incompressible, 0, ValueKind.PLAIN)),
+                new byte[1],
+                START)));
     writer.writePage(BackupBlock.Keys.ofPage(RANGE_INDEX, 1, new ScanPage(List.of(), null, START)));
     for (int offset = 0; offset < 30; offset += 10) {
       writeSegment(backup, offset, offset + 10);
@@ -142,8 +158,10 @@ final class ObjectBackupTest {
     return backup;
   }
 
-  private static void writeSegment(ObjectBackup backup, long afterOffset, long resolvedOffset) throws IOException {
-    backup.writeSegment(BackupBlock.Changes.ofEntries(START + afterOffset, List.of(), START + resolvedOffset));
+  private static void writeSegment(ObjectBackup backup, long afterOffset, long resolvedOffset)
+      throws IOException {
+    backup.writeSegment(
+        BackupBlock.Changes.ofEntries(START + afterOffset, List.of(), START + resolvedOffset));
   }
 
   private BackupIndex verifyBackup(String secret) throws IOException {
@@ -156,6 +174,7 @@ final class ObjectBackupTest {
 
   private BackupObjects openObjects(String secret) throws IOException {
     Path keyFile = secret.isEmpty() ? null : Files.writeString(directory.resolve("key"), secret);
-    return new BackupObjects(S3Location.parseLocation("s3://bucket/backup"), store, ObjectCipher.loadFrom(keyFile));
+    return new BackupObjects(
+        S3Location.parseLocation("s3://bucket/backup"), store, ObjectCipher.loadFrom(keyFile));
   }
 }

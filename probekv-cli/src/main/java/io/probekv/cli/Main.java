@@ -1,7 +1,5 @@
 package io.probekv.cli;
 
-import io.probekv.cli.backup.BackupJobsCommand;
-
 import io.probekv.cli.admin.AcceptLossCommand;
 import io.probekv.cli.admin.DrainCommand;
 import io.probekv.cli.admin.InitCommand;
@@ -11,6 +9,7 @@ import io.probekv.cli.admin.TransferLeaderCommand;
 import io.probekv.cli.admin.TrustDiskCommand;
 import io.probekv.cli.admin.UpgradeCommand;
 import io.probekv.cli.backup.BackupCommand;
+import io.probekv.cli.backup.BackupJobsCommand;
 import io.probekv.cli.backup.RestoreCommand;
 import io.probekv.cli.backup.VerifyBackupCommand;
 import io.probekv.cli.bench.BenchCommand;

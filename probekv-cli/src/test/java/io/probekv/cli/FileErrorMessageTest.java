@@ -34,7 +34,7 @@ final class FileErrorMessageTest {
   @ValueSource(
       strings = {
         "backup --connect=127.0.0.1:19990 s3:/bucket/file",
- "backup --connect=127.0.0.1:19990 s3://bucket/../file",
+        "backup --connect=127.0.0.1:19990 s3://bucket/../file",
         "backup --connect=127.0.0.1:19990 --continuous gs:/bucket/prefix/",
         "restore --connect=127.0.0.1:19990 S3://bucket/file",
         "verify-backup https://host/file",

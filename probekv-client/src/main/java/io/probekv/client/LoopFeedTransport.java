@@ -1,6 +1,5 @@
 package io.probekv.client;
 
-
 import io.probekv.client.internal.FeedTransport;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.ClusterReply;

@@ -83,7 +83,16 @@ final class LayeringTest {
   void modulesDependOnlyOnLowerLayers() {
     var layers = layeredArchitecture().consideringOnlyDependenciesInLayers();
     for (String name :
-        List.of("protocol", "core", "resp", "transport", "client", "server", "backup", "bench", "cli")) {
+        List.of(
+            "protocol",
+            "core",
+            "resp",
+            "transport",
+            "client",
+            "server",
+            "backup",
+            "bench",
+            "cli")) {
       layers = layers.layer(name).definedBy("io.probekv." + name + "..");
     }
     layers
@@ -100,7 +109,7 @@ final class LayeringTest {
         .whereLayer("server")
         .mayOnlyAccessLayers("protocol", "core", "resp", "transport", "client")
         .whereLayer("backup")
-.mayOnlyAccessLayers("protocol", "transport", "client", "server")
+        .mayOnlyAccessLayers("protocol", "transport", "client", "server")
         .whereLayer("bench")
         .mayOnlyAccessLayers("protocol", "transport", "client")
         .check(CLASSES);

@@ -19,7 +19,12 @@ public final class PausedRestore implements RestoreRun.Source {
   private final Runnable whileVerifying;
   private final Runnable whileHalfLoaded;
 
-  private PausedRestore(ProbeKvClient client, Path file, Key prefix, Runnable whileVerifying, Runnable whileHalfLoaded) {
+  private PausedRestore(
+      ProbeKvClient client,
+      Path file,
+      Key prefix,
+      Runnable whileVerifying,
+      Runnable whileHalfLoaded) {
     this.client = client;
     this.file = file;
     this.prefix = prefix;
@@ -28,11 +33,17 @@ public final class PausedRestore implements RestoreRun.Source {
   }
 
   /** {@code whileHalfLoaded} runs once the lower half of the slots is loaded. */
-  public static void runRestore(ProbeKvClient client, Path file, String prefix, Runnable whileVerifying, Runnable whileHalfLoaded)
+  public static void runRestore(
+      ProbeKvClient client,
+      Path file,
+      String prefix,
+      Runnable whileVerifying,
+      Runnable whileHalfLoaded)
       throws IOException, InterruptedException {
     RestoreOptions options = new RestoreOptions("", Key.of(prefix), false, false);
     new RestoreRun(client, ClientOptions.DEFAULT, options, 0)
-        .restoreBackup(new PausedRestore(client, file, options.prefix(), whileVerifying, whileHalfLoaded));
+        .restoreBackup(
+            new PausedRestore(client, file, options.prefix(), whileVerifying, whileHalfLoaded));
   }
 
   @Override
@@ -42,8 +53,21 @@ public final class PausedRestore implements RestoreRun.Source {
   }
 
   @Override
-  public void loadRanges(BackupIndex index, long timestamp, long ownerId, List<Integer> rangeIndexes, Consumer<RangeTask.Result> onLoaded) throws IOException {
-    try (RestorePoint point = new RestorePoint(index, timestamp, prefix, rangeIndexes, RestorePoint.MAX_BUFFERED_BYTES, file.getParent())) {
+  public void loadRanges(
+      BackupIndex index,
+      long timestamp,
+      long ownerId,
+      List<Integer> rangeIndexes,
+      Consumer<RangeTask.Result> onLoaded)
+      throws IOException {
+    try (RestorePoint point =
+        new RestorePoint(
+            index,
+            timestamp,
+            prefix,
+            rangeIndexes,
+            RestorePoint.MAX_BUFFERED_BYTES,
+            file.getParent())) {
       RangeLoader loader = new RangeLoader(client, point, ownerId, keyCount -> {});
       for (int rangeIndex : new TreeSet<>(rangeIndexes)) {
         if (rangeIndex == SlotRanges.COUNT / 2) {

@@ -1,34 +1,27 @@
 package io.probekv.process;
 
-import io.probekv.backup.PausedRestore;
-import io.probekv.client.ProbeKvException;
-import java.util.concurrent.CancellationException;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
+import io.probekv.backup.PausedRestore;
 import io.probekv.cli.Main;
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.LocalCluster;
 import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ProbeKvException;
 import io.probekv.client.Transaction;
 import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
-import io.probekv.protocol.client.InspectReply;
-import io.probekv.protocol.client.InspectRequest;
-import io.probekv.transport.ServerConnection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -51,9 +44,10 @@ final class RestoreProcessTest {
   private static final Key FIRST_KEY = KEYS.get(0);
   private static final Key LAST_KEY = KEYS.get(KEYS.size() - 1);
 
-  private static final TransactionOptions ONE_ATTEMPT = TransactionOptions.DEFAULT.withMaxAttempts(1);
+  private static final TransactionOptions ONE_ATTEMPT =
+      TransactionOptions.DEFAULT.withMaxAttempts(1);
 
-@TempDir static Path directory;
+  @TempDir static Path directory;
   private static LocalCluster cluster;
   private static ProbeKvClient client;
   private static Path backupFile;
@@ -131,12 +125,14 @@ final class RestoreProcessTest {
     interruptRestore("");
     try (Jedis jedis = new Jedis(HostAndPort.from(cluster.getServer(1).respAddress()))) {
       String key = LAST_KEY.toString();
-      assertThatThrownBy(() -> assertThat(usesExpire ? jedis.expire(key, 0) : jedis.del(key)).isZero()).hasMessageContaining("a restore is incomplete");
+      assertThatThrownBy(
+              () -> assertThat(usesExpire ? jedis.expire(key, 0) : jedis.del(key)).isZero())
+          .hasMessageContaining("a restore is incomplete");
     }
 
     runRestore("--resume").assertExitCode(0);
- assertClusterEqualsBackup();
-}
+    assertClusterEqualsBackup();
+  }
 
   @Test
   void continuousBackupKeepsADirectoryThatItCannotContinue(@TempDir Path copy) throws Exception {
@@ -160,7 +156,8 @@ final class RestoreProcessTest {
       runPausedRestore(
           "",
           () -> {
-            assertThat(List.of(readBalance(FIRST_KEY), readBalance(LAST_KEY))).containsExactly(100L, 0L);
+            assertThat(List.of(readBalance(FIRST_KEY), readBalance(LAST_KEY)))
+                .containsExactly(100L, 0L);
             assertWritesRefused();
             assertThatThrownBy(earlier::commit).isInstanceOf(ProbeKvException.class);
           });
@@ -178,9 +175,15 @@ final class RestoreProcessTest {
 
     assertWritesRefused();
     assertThat(runRestore().assertExitCode(1).errors()).contains("not empty", "--resume");
-    assertThat(runCommand("restore", "--resume", otherFile.toString()).assertExitCode(1).errors()).contains("same backup");
-    assertThat(runRestore("--resume", "--prefix", "account:1").assertExitCode(1).errors()).contains("same backup");
-    assertThat(runCommand("backup", directory.resolve("partial.backup").toString()).assertExitCode(1).errors()).contains("incomplete restore");
+    assertThat(runCommand("restore", "--resume", otherFile.toString()).assertExitCode(1).errors())
+        .contains("same backup");
+    assertThat(runRestore("--resume", "--prefix", "account:1").assertExitCode(1).errors())
+        .contains("same backup");
+    assertThat(
+            runCommand("backup", directory.resolve("partial.backup").toString())
+                .assertExitCode(1)
+                .errors())
+        .contains("incomplete restore");
 
     assertThat(runRestore("--resume").assertExitCode(0).output()).contains("Restored 100 keys");
     assertClusterEqualsBackup();
@@ -221,14 +224,25 @@ final class RestoreProcessTest {
 
     client.write(List.of(new Write.Delete(FIRST_KEY)));
     assertThat(runRestore("--resume").assertExitCode(1).errors()).contains("not empty");
-    assertThat(runCommand("backup", directory.resolve("cancelled.backup").toString()).assertExitCode(1).errors()).contains("incomplete restore");
-    assertThat(runCommand("restore", "--cancel").assertExitCode(1).errors()).contains("no incomplete restore");
+    assertThat(
+            runCommand("backup", directory.resolve("cancelled.backup").toString())
+                .assertExitCode(1)
+                .errors())
+        .contains("incomplete restore");
+    assertThat(runCommand("restore", "--cancel").assertExitCode(1).errors())
+        .contains("no incomplete restore");
   }
 
   @Test
   void keyThatIsWrittenDuringTheVerificationIsKeptAndFailsTheRestore() {
     assertThatThrownBy(
-            () -> PausedRestore.runRestore(client, backupFile, "", () -> client.write(List.of(createAdd(LAST_KEY, 7))), () -> {}))
+            () ->
+                PausedRestore.runRestore(
+                    client,
+                    backupFile,
+                    "",
+                    () -> client.write(List.of(createAdd(LAST_KEY, 7))),
+                    () -> {}))
         .hasMessageContaining("not empty");
 
     client.write(List.of(createAdd(LAST_KEY, 1)));
@@ -237,7 +251,8 @@ final class RestoreProcessTest {
 
   @Test
   void serverWithoutAnEndpointRefusesAnObjectStore() {
-    assertThat(runCommand("backup", "s3://bucket/backup").assertExitCode(1).errors()).contains("without --s3-endpoint");
+    assertThat(runCommand("backup", "s3://bucket/backup").assertExitCode(1).errors())
+        .contains("without --s3-endpoint");
   }
 
   @Test
@@ -330,8 +345,13 @@ final class RestoreProcessTest {
   /** The first key is loaded, and the last one is not. */
   private static void assertWritesRefused() {
     for (Key key : List.of(FIRST_KEY, LAST_KEY)) {
-      for (Write write : List.of(createPut(key, 0), createPut(key, 500), createAdd(key, 1), new Write.Delete(key))) {
-        assertThatThrownBy(() -> client.runTransactionWithoutResult(ONE_ATTEMPT, transaction -> transaction.write(write)))
+      for (Write write :
+          List.of(
+              createPut(key, 0), createPut(key, 500), createAdd(key, 1), new Write.Delete(key))) {
+        assertThatThrownBy(
+                () ->
+                    client.runTransactionWithoutResult(
+                        ONE_ATTEMPT, transaction -> transaction.write(write)))
             .hasMessageContaining("a restore is incomplete");
       }
     }

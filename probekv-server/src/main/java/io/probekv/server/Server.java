@@ -1,9 +1,5 @@
 package io.probekv.server;
 
-import io.probekv.server.backup.BackupHost;
-import io.probekv.server.backup.BackupService;
-import java.util.Objects;
-
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.probekv.core.node.Node;
@@ -17,6 +13,8 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReleaseInfo;
+import io.probekv.server.backup.BackupHost;
+import io.probekv.server.backup.BackupService;
 import io.probekv.server.bootstrap.AddressMonitor;
 import io.probekv.server.bootstrap.Assignment;
 import io.probekv.server.bootstrap.Bootstrapper;
@@ -48,6 +46,7 @@ import io.probekv.transport.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
@@ -94,6 +93,7 @@ public final class Server {
 
   /** Only loop 0 uses it. */
   private @Nullable BackupHost backupHost;
+
   private final AtomicInteger respConnectionCount = new AtomicInteger();
 
   /** Reads the credentials, locks the data directory and starts the idle loops. */
@@ -296,7 +296,17 @@ public final class Server {
             node.start();
             standbyAgent.watchShards(loop, node.getShardHost());
             if (loop.getLoopIndex() == 0) {
-              backupHost = new BackupHost(loop, node.getPlacement(), new BackupService.Settings(assignment.serverId(), settings.advertisedAddress(), assignment.map().clusterId(), settings.tlsDirectory(), settings.s3Endpoint(), settings.backupKeyFile()));
+              backupHost =
+                  new BackupHost(
+                      loop,
+                      node.getPlacement(),
+                      new BackupService.Settings(
+                          assignment.serverId(),
+                          settings.advertisedAddress(),
+                          assignment.map().clusterId(),
+                          settings.tlsDirectory(),
+                          settings.s3Endpoint(),
+                          settings.backupKeyFile()));
               node.getPlacement()
                   .setWarmUp(onDone -> WarmUp.startThread(() -> loop.execute(onDone)));
             }
@@ -351,10 +361,14 @@ public final class Server {
     } else if (runningInspector == null) {
       onReply.accept(Coordinator.NOT_STARTED);
     } else if (request instanceof ClusterRequest.ProcessRanges ranges) {
-      loops.get(0).getLoop().execute(() -> {
-        Reply reply = Objects.requireNonNull(backupHost).processRanges(ranges);
-        context.getLoop().execute(() -> onReply.accept(reply));
-      });
+      loops
+          .get(0)
+          .getLoop()
+          .execute(
+              () -> {
+                Reply reply = Objects.requireNonNull(backupHost).processRanges(ranges);
+                context.getLoop().execute(() -> onReply.accept(reply));
+              });
     } else if (request instanceof ClusterRequest clusterRequest) {
       getNode(context).handleClusterRequest(clusterRequest, onReply);
     } else {

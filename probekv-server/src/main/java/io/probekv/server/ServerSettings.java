@@ -1,9 +1,8 @@
 package io.probekv.server;
 
-import java.net.URI;
-
 import io.probekv.core.node.NodeSettings;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +34,8 @@ public record ServerSettings(
     boolean isStandalone,
     @Nullable Path tlsDirectory,
     @Nullable Path auditLogFile,
- @Nullable URI s3Endpoint,
- @Nullable Path backupKeyFile,
+    @Nullable URI s3Endpoint,
+    @Nullable Path backupKeyFile,
     int loopCount,
     int maxPacketRate,
     long storageMemoryBytes,

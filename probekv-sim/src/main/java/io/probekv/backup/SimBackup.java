@@ -88,7 +88,12 @@ public final class SimBackup {
     List<BackupEntry> entries = new ArrayList<>();
     try (RestorePoint point =
         new RestorePoint(
-            index, timestamp, prefix, SlotRanges.listIndexes(prefix), RestorePoint.MAX_BUFFERED_BYTES, Path.of("unused"))) {
+            index,
+            timestamp,
+            prefix,
+            SlotRanges.listIndexes(prefix),
+            RestorePoint.MAX_BUFFERED_BYTES,
+            Path.of("unused"))) {
       for (int rangeIndex : point.listRanges()) {
         RangeReader reader = point.openRange(rangeIndex);
         for (BackupEntry entry; (entry = reader.readEntry()) != null; ) {

@@ -6,17 +6,15 @@ import io.probekv.backup.BackupLease;
 import io.probekv.backup.BackupRun;
 import io.probekv.backup.DirectoryDestination;
 import io.probekv.backup.FileDestination;
+import io.probekv.backup.OutageRetries;
 import io.probekv.backup.StreamDestination;
 import io.probekv.backup.WallClockPoller;
-
-import io.probekv.protocol.backup.BackupJob;
-import io.probekv.protocol.backup.RestoreOptions;
-
-import io.probekv.backup.OutageRetries;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.ProbeKvException;
 import io.probekv.client.feed.CursorExpiredException;
 import io.probekv.protocol.FailureReason;
+import io.probekv.protocol.backup.BackupJob;
+import io.probekv.protocol.backup.RestoreOptions;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -46,16 +44,18 @@ public final class BackupCommand implements Callable<Integer> {
   @Mixin ClusterAccess cluster = new ClusterAccess();
 
   @Parameters(
-      paramLabel = "PATH", converter = BackupPathConverter.class,
+      paramLabel = "PATH",
+      converter = BackupPathConverter.class,
       description =
           "The file to create, which must not exist; - for standard output; the directory of --continuous; or s3://BUCKET/PREFIX.")
   String pathText = "";
 
- private Path path = Path.of("");
+  private Path path = Path.of("");
 
   @Option(
       names = "--continuous",
-      description = "Write a snapshot and then every change to a directory or s3://, until stopped.")
+      description =
+          "Write a snapshot and then every change to a directory or s3://, until stopped.")
   boolean isContinuous;
 
   @Spec CommandSpec spec = CommandSpec.create();
@@ -66,10 +66,15 @@ public final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     BackupJob.Spec job =
-        cluster.createJobSpec(isContinuous ? BackupJob.Kind.CONTINUOUS_BACKUP : BackupJob.Kind.BACKUP, pathText, RestoreOptions.DEFAULT);
+        cluster.createJobSpec(
+            isContinuous ? BackupJob.Kind.CONTINUOUS_BACKUP : BackupJob.Kind.BACKUP,
+            pathText,
+            RestoreOptions.DEFAULT);
     if (job != null) {
       try (ProbeKvClient client = cluster.connectClient()) {
-        spec.commandLine().getOut().println(new JobClient(client, spec.commandLine().getErr()).runJob(job));
+        spec.commandLine()
+            .getOut()
+            .println(new JobClient(client, spec.commandLine().getErr()).runJob(job));
       }
       return 0;
     }

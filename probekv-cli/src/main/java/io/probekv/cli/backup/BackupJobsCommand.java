@@ -1,7 +1,6 @@
 package io.probekv.cli.backup;
 
 import io.probekv.backup.S3Location;
-
 import io.probekv.cli.common.ConnectOptions;
 import io.probekv.cli.common.JsonOutput;
 import io.probekv.client.ProbeKvClient;
@@ -17,20 +16,22 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-import picocli.CommandLine.Model.CommandSpec;
-
 /** {@code probekv backup-jobs}. */
-@Command(name = "backup-jobs", description = "List or stop the s3:// backups and restores that the servers run.")
+@Command(
+    name = "backup-jobs",
+    description = "List or stop the s3:// backups and restores that the servers run.")
 public final class BackupJobsCommand implements Callable<Integer> {
   @Mixin ConnectOptions connection = new ConnectOptions();
 
   @Option(
       names = "--stop",
       paramLabel = "s3://BUCKET/PREFIX",
-      description = "Stop the jobs on this backup. A continuous backup first saves every acknowledged commit.")
+      description =
+          "Stop the jobs on this backup. A continuous backup first saves every acknowledged commit.")
   @Nullable String stoppedLocation;
 
   @Option(names = "--json", description = "Print one line of JSON.")
@@ -39,7 +40,8 @@ public final class BackupJobsCommand implements Callable<Integer> {
   @Spec CommandSpec spec = CommandSpec.create();
 
   /** One job. Only a continuous backup that can be restored has a {@code savedTimestamp}. */
-  record Report(String kind, String location, String state, String message, @Nullable Long savedTimestamp) {
+  record Report(
+      String kind, String location, String state, String message, @Nullable Long savedTimestamp) {
     static Report fromJob(BackupJob job) {
       BackupJob.Status status = job.status();
       return new Report(
@@ -53,18 +55,24 @@ public final class BackupJobsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    String location = stoppedLocation == null ? null : S3Location.parseLocation(stoppedLocation).toString();
+    String location =
+        stoppedLocation == null ? null : S3Location.parseLocation(stoppedLocation).toString();
     try (ProbeKvClient client = connection.connectClient()) {
       JobClient jobs = new JobClient(client, spec.commandLine().getErr());
       List<BackupJob> listed = location == null ? jobs.listJobs() : stopJobs(jobs, location);
       printJobs(listed.stream().map(Report::fromJob).toList());
       boolean hasUnsavedCommits =
-          listed.stream().anyMatch(job -> job.spec().kind() == BackupJob.Kind.CONTINUOUS_BACKUP && job.status().state() == BackupJob.State.FAILED);
+          listed.stream()
+              .anyMatch(
+                  job ->
+                      job.spec().kind() == BackupJob.Kind.CONTINUOUS_BACKUP
+                          && job.status().state() == BackupJob.State.FAILED);
       return location != null && hasUnsavedCommits ? 1 : 0;
     }
   }
 
-  private static List<BackupJob> stopJobs(JobClient jobs, String location) throws InterruptedException {
+  private static List<BackupJob> stopJobs(JobClient jobs, String location)
+      throws InterruptedException {
     List<BackupJob> stopped = new ArrayList<>();
     for (BackupJob job : jobs.listJobs()) {
       if (!job.hasEnded() && job.spec().location().equals(location)) {
@@ -84,7 +92,17 @@ public final class BackupJobsCommand implements Callable<Integer> {
     } else if (reports.isEmpty()) {
       output.println("The cluster has no jobs.");
     } else {
-      reports.forEach(report -> output.println(Printable.escapeText(report.kind() + " " + report.location() + " " + report.state() + ": " + report.message())));
+      reports.forEach(
+          report ->
+              output.println(
+                  Printable.escapeText(
+                      report.kind()
+                          + " "
+                          + report.location()
+                          + " "
+                          + report.state()
+                          + ": "
+                          + report.message())));
     }
   }
 }

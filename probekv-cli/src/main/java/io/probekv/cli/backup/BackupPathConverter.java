@@ -1,7 +1,6 @@
 package io.probekv.cli.backup;
 
 import io.probekv.backup.S3Location;
-
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -13,7 +12,8 @@ final class BackupPathConverter implements ITypeConverter<String> {
       S3Location location = S3Location.parsePath(text);
       return location == null ? text : location.toString();
     } catch (IllegalArgumentException e) {
-      throw new TypeConversionException(e.getMessage() + "; write './" + text + "' for a local path");
+      throw new TypeConversionException(
+          e.getMessage() + "; write './" + text + "' for a local path");
     }
   }
 }

@@ -2,18 +2,16 @@ package io.probekv.cli.backup;
 
 import io.probekv.backup.ObjectCipher;
 import io.probekv.backup.S3Location;
-
+import io.probekv.cli.common.ConnectOptions;
+import io.probekv.client.ProbeKvClient;
 import io.probekv.protocol.backup.BackupJob;
 import io.probekv.protocol.backup.RestoreOptions;
 import io.probekv.server.backup.ObjectStoreOptions;
+import io.probekv.server.command.OptionChecks;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Objects;
-
-import io.probekv.cli.common.ConnectOptions;
-import io.probekv.client.ProbeKvClient;
-import io.probekv.server.command.OptionChecks;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,7 +25,7 @@ final class ClusterAccess {
   private static final int MAX_DEFAULT_THREADS = 64;
 
   @Mixin ConnectOptions connection = new ConnectOptions();
-@Mixin ObjectStoreOptions objectStore = new ObjectStoreOptions();
+  @Mixin ObjectStoreOptions objectStore = new ObjectStoreOptions();
 
   @Option(
       names = "--threads",
@@ -37,24 +35,37 @@ final class ClusterAccess {
   @Nullable Integer threadCount;
 
   /** Returns the servers' job for {@code path}, or null if that is local. */
-  BackupJob.@Nullable Spec createJobSpec(BackupJob.Kind kind, String path, RestoreOptions options) throws IOException {
+  BackupJob.@Nullable Spec createJobSpec(BackupJob.Kind kind, String path, RestoreOptions options)
+      throws IOException {
     if (threadCount != null) {
       OptionChecks.requireRange("--threads", threadCount, 1, BackupJob.Spec.MAX_THREAD_COUNT);
     }
-    return createJobSpec(kind, path, objectStore, Objects.requireNonNullElse(threadCount, 0), options);
+    return createJobSpec(
+        kind, path, objectStore, Objects.requireNonNullElse(threadCount, 0), options);
   }
 
   static BackupJob.@Nullable Spec createJobSpec(
-      BackupJob.Kind kind, String path, ObjectStoreOptions objectStore, int threadCount, RestoreOptions options) throws IOException {
+      BackupJob.Kind kind,
+      String path,
+      ObjectStoreOptions objectStore,
+      int threadCount,
+      RestoreOptions options)
+      throws IOException {
     S3Location location = S3Location.parsePath(path);
     URI endpoint = objectStore.parseEndpoint();
     Path keyFile = objectStore.checkKeyFile();
     if (location != null) {
       return new BackupJob.Spec(
-          kind, location.toString(), Objects.toString(endpoint, ""), ObjectCipher.loadFrom(keyFile).getKeyId(), threadCount, options);
+          kind,
+          location.toString(),
+          Objects.toString(endpoint, ""),
+          ObjectCipher.loadFrom(keyFile).getKeyId(),
+          threadCount,
+          options);
     }
     if (endpoint != null || keyFile != null) {
-      throw new IllegalArgumentException("--s3-endpoint and --backup-key-file apply only to s3://, and not to " + path);
+      throw new IllegalArgumentException(
+          "--s3-endpoint and --backup-key-file apply only to s3://, and not to " + path);
     }
     return null;
   }

@@ -1,8 +1,7 @@
 package io.probekv.cli.backup;
 
-import io.probekv.backup.SnapshotScanner;
-
 import io.probekv.backup.OutageRetries;
+import io.probekv.backup.SnapshotScanner;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.internal.FeedTransport;
 import io.probekv.client.internal.ShardControl;
@@ -72,7 +71,8 @@ final class JobClient {
     }
     // Otherwise the next equal command would get this result.
     if (job.spec().kind() != BackupJob.Kind.CONTINUOUS_BACKUP) {
-      OutageRetries.retryUntilAvailable(() -> sendRequest(new ClusterRequest.ForgetBackupJob(id)), messages);
+      OutageRetries.retryUntilAvailable(
+          () -> sendRequest(new ClusterRequest.ForgetBackupJob(id)), messages);
     }
     return job.status().message();
   }
@@ -85,13 +85,20 @@ final class JobClient {
           OutageRetries.retryUntilAvailable(this::listJobs, messages).stream()
               .filter(listed -> listed.id() == id)
               .findAny()
-              .orElseThrow(() -> new IllegalStateException("another command has taken the job's result, or the cluster has lost the job"));
+              .orElseThrow(
+                  () ->
+                      new IllegalStateException(
+                          "another command has taken the job's result, or the cluster has lost the job"));
       savedTimestamp = job.status().savedTimestamp();
       if (job.hasEnded()) {
         return job;
       }
       String message = job.status().message();
-      boolean isRepeat = message.equals(printed) || (message.startsWith("Waiting") && printed.startsWith("Waiting") && System.nanoTime() - printNanos < REPEAT_INTERVAL_NANOS);
+      boolean isRepeat =
+          message.equals(printed)
+              || (message.startsWith("Waiting")
+                  && printed.startsWith("Waiting")
+                  && System.nanoTime() - printNanos < REPEAT_INTERVAL_NANOS);
       if (!message.isEmpty() && !isRepeat) {
         printed = message;
         printNanos = System.nanoTime();
@@ -103,10 +110,20 @@ final class JobClient {
 
   /** Runs in the shutdown hook, where only a halt replaces the signal's exit code. */
   private void detachFromJob(BackupJob.Spec spec) {
-    messages.println("The servers continue the job. To end it, run 'probekv backup-jobs --stop " + spec.location() + "'.");
+    messages.println(
+        "The servers continue the job. To end it, run 'probekv backup-jobs --stop "
+            + spec.location()
+            + "'.");
     if (spec.kind() == BackupJob.Kind.CONTINUOUS_BACKUP) {
-      boolean isSaved = CompletableFuture.supplyAsync(this::awaitSavedCommits).exceptionally(error -> false).completeOnTimeout(false, SAVE_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
-      messages.println(isSaved ? "The backup has every acknowledged commit." : "probekv: the backup does not have every acknowledged commit yet");
+      boolean isSaved =
+          CompletableFuture.supplyAsync(this::awaitSavedCommits)
+              .exceptionally(error -> false)
+              .completeOnTimeout(false, SAVE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+              .join();
+      messages.println(
+          isSaved
+              ? "The backup has every acknowledged commit."
+              : "probekv: the backup does not have every acknowledged commit yet");
       Runtime.getRuntime().halt(isSaved ? 0 : 1);
     }
   }
@@ -121,6 +138,8 @@ final class JobClient {
 
   private List<BackupJob> sendRequest(ClusterRequest request) {
     FeedTransport transport = ShardControl.of(client).getTransport();
- return ((ClusterReply.BackupJobs) transport.awaitResult(() -> transport.callCluster(request), () -> {})).jobs();
+    return ((ClusterReply.BackupJobs)
+            transport.awaitResult(() -> transport.callCluster(request), () -> {}))
+        .jobs();
   }
 }

@@ -2,34 +2,33 @@ package io.probekv.cli.backup;
 
 import io.probekv.backup.FileSource;
 import io.probekv.backup.RestoreRun;
-
 import io.probekv.client.ProbeKvClient;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.backup.BackupJob;
-import io.probekv.protocol.backup.RangeTask;
 import io.probekv.protocol.backup.RestoreOptions;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-
-import picocli.CommandLine.Model.CommandSpec;
 
 /** {@code probekv restore}. */
 @Command(name = "restore", description = "Load a backup into an empty cluster of any size.")
 public final class RestoreCommand implements Callable<Integer> {
   @Mixin ClusterAccess cluster = new ClusterAccess();
 
-  @Parameters(paramLabel = "PATH", converter = BackupPathConverter.class, arity = "0..1", description = "The backup file or directory, or s3://BUCKET/PREFIX.")
+  @Parameters(
+      paramLabel = "PATH",
+      converter = BackupPathConverter.class,
+      arity = "0..1",
+      description = "The backup file or directory, or s3://BUCKET/PREFIX.")
   @Nullable String path;
 
   @Option(
@@ -48,7 +47,9 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(names = "--resume", description = "Continue an interrupted restore of the same backup.")
   boolean resumes;
 
-  @Option(names = "--cancel", description = "End an interrupted restore: accept writes again, and keep the partial data.")
+  @Option(
+      names = "--cancel",
+      description = "End an interrupted restore: accept writes again, and keep the partial data.")
   boolean cancels;
 
   @Option(
@@ -68,13 +69,21 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (cancels ? resumes : path == null) {
       throw new CommandLine.ParameterException(
-          spec.commandLine(), cancels ? "--cancel cannot be combined with --resume" : "Missing required parameter: 'PATH'");
+          spec.commandLine(),
+          cancels
+              ? "--cancel cannot be combined with --resume"
+              : "Missing required parameter: 'PATH'");
     }
     if (time != null) {
       RestoreRun.parseTime(time);
     }
-    RestoreOptions options = new RestoreOptions(Objects.requireNonNullElse(time, ""), Key.of(prefixText), resumes, allowsPartialData);
-    BackupJob.Spec job = path == null || cancels ? null : cluster.createJobSpec(BackupJob.Kind.RESTORE, path, options);
+    RestoreOptions options =
+        new RestoreOptions(
+            Objects.requireNonNullElse(time, ""), Key.of(prefixText), resumes, allowsPartialData);
+    BackupJob.Spec job =
+        path == null || cancels
+            ? null
+            : cluster.createJobSpec(BackupJob.Kind.RESTORE, path, options);
     try (ProbeKvClient client = cluster.connectClient()) {
       String result;
       if (cancels) {
@@ -84,7 +93,15 @@ public final class RestoreCommand implements Callable<Integer> {
       } else {
         result =
             new RestoreRun(client, cluster.connection.createClientOptions(), options, 0)
-                .restoreBackup(new FileSource(client, Path.of(Objects.requireNonNull(path)), options.prefix(), cluster.getThreadCount(client, ClusterAccess.RESTORE_THREADS_PER_SERVER), temporaryDirectory, spec.commandLine().getOut(), spec.commandLine().getErr()));
+                .restoreBackup(
+                    new FileSource(
+                        client,
+                        Path.of(Objects.requireNonNull(path)),
+                        options.prefix(),
+                        cluster.getThreadCount(client, ClusterAccess.RESTORE_THREADS_PER_SERVER),
+                        temporaryDirectory,
+                        spec.commandLine().getOut(),
+                        spec.commandLine().getErr()));
       }
       spec.commandLine().getOut().println(result);
     }

@@ -2,7 +2,6 @@ package io.probekv.cli.backup;
 
 import io.probekv.backup.BackupVerifier;
 import io.probekv.backup.S3Location;
-
 import io.probekv.cli.common.TlsOptions;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.protocol.backup.BackupJob;
@@ -12,27 +11,30 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-
-import picocli.CommandLine.Model.CommandSpec;
 
 /** Reads a whole backup: by itself, or through the servers of a cluster. */
 @Command(
     name = "verify-backup",
     description = "Check a backup's checksums and completeness, and print its restorable range.")
 public final class VerifyBackupCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "PATH", converter = BackupPathConverter.class, description = "The backup file or directory, or s3://BUCKET/PREFIX.")
+  @Parameters(
+      paramLabel = "PATH",
+      converter = BackupPathConverter.class,
+      description = "The backup file or directory, or s3://BUCKET/PREFIX.")
   String path = "";
 
-  @Option(names = "--connect", paramLabel = "HOST:PORT", description = "Have the servers of this cluster read an s3:// backup.")
+  @Option(
+      names = "--connect",
+      paramLabel = "HOST:PORT",
+      description = "Have the servers of this cluster read an s3:// backup.")
   @Nullable String addresses;
 
   @Mixin TlsOptions tls = new TlsOptions();
@@ -41,7 +43,9 @@ public final class VerifyBackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    BackupJob.Spec job = ClusterAccess.createJobSpec(BackupJob.Kind.VERIFICATION, path, objectStore, 0, RestoreOptions.DEFAULT);
+    BackupJob.Spec job =
+        ClusterAccess.createJobSpec(
+            BackupJob.Kind.VERIFICATION, path, objectStore, 0, RestoreOptions.DEFAULT);
     PrintWriter output = spec.commandLine().getOut();
     if (job != null && addresses != null) {
       try (ProbeKvClient client = ProbeKvClient.connect(addresses, tls.createClientOptions())) {
@@ -58,8 +62,10 @@ public final class VerifyBackupCommand implements Callable<Integer> {
   private void verifyObjects(S3Location location) throws IOException, InterruptedException {
     URI endpoint = objectStore.parseEndpoint();
     if (endpoint == null) {
-      throw new IllegalArgumentException(location + " needs --s3-endpoint, or --connect to use that of a cluster");
+      throw new IllegalArgumentException(
+          location + " needs --s3-endpoint, or --connect to use that of a cluster");
     }
-BackupVerifier.verifyObjects(endpoint, location, objectStore.checkKeyFile(), spec.commandLine().getOut());
-}
+    BackupVerifier.verifyObjects(
+        endpoint, location, objectStore.checkKeyFile(), spec.commandLine().getOut());
+  }
 }

@@ -1,8 +1,8 @@
 package io.probekv.cli.check;
 
+import io.probekv.backup.RestorableRange;
 import io.probekv.bench.driver.Namespace;
 import io.probekv.bench.history.FeedAudit;
-import io.probekv.backup.RestorableRange;
 import io.probekv.cli.backup.RestoreCommand;
 import io.probekv.cli.cluster.ClusterSettings;
 import io.probekv.cli.cluster.FileTrees;

@@ -1,7 +1,7 @@
 package io.probekv.cli.feed;
 
-import io.probekv.cli.common.ConnectOptions;
 import io.probekv.backup.OutageRetries;
+import io.probekv.cli.common.ConnectOptions;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.feed.FeedBatch;
 import io.probekv.client.feed.FeedCursor;

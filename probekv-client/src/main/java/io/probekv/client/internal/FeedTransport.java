@@ -50,7 +50,9 @@ public interface FeedTransport {
   /** Sends {@code request} to the leader of the shard that starts at {@code firstSlot}. */
   void sendRequest(int firstSlot, ClusterRequest request, Listener listener);
 
-  /** Sends {@code request} to any server, and repeats it through failures. Any thread may call it. */
+  /**
+   * Sends {@code request} to any server, and repeats it through failures. Any thread may call it.
+   */
   CompletableFuture<Reply> callCluster(ClusterRequest request);
 
   /** Sends {@code request} once. {@code onReply} also gets its partial replies. */

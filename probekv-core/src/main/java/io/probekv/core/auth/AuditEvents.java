@@ -1,7 +1,5 @@
 package io.probekv.core.auth;
 
-import io.probekv.protocol.control.WriteMode;
-
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Request;
@@ -9,6 +7,7 @@ import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.control.ShardRequest;
 import io.probekv.protocol.control.StandbyRequest;
+import io.probekv.protocol.control.WriteMode;
 import io.probekv.protocol.feed.FeedRequest;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +37,9 @@ public final class AuditEvents {
         || (request instanceof ClusterRequest
             && Role.READ_WRITE.checkRequest(request) != null
             && !(request instanceof ClusterRequest.GetInventory
-                || request instanceof ClusterRequest.GetIdentity || request instanceof ClusterRequest.ListBackupJobs || request instanceof ClusterRequest.ProcessRanges));
+                || request instanceof ClusterRequest.GetIdentity
+                || request instanceof ClusterRequest.ListBackupJobs
+                || request instanceof ClusterRequest.ProcessRanges));
   }
 
   /** Returns the event of an administrative request, such as {@code set_server_state}. */
@@ -71,7 +72,7 @@ public final class AuditEvents {
             || request instanceof ClusterRequest.FinalizeUpgrade
             || request instanceof ClusterRequest.TransferLeader
             || request instanceof ClusterRequest.SnapshotRequest
-|| request instanceof ClusterRequest.BackupJobRequest
+            || request instanceof ClusterRequest.BackupJobRequest
             || request instanceof ClusterRequest.ToShard
             || request instanceof ClusterRequest.Feed;
     return isPublic ? request.toString() : request.getClass().getSimpleName();

@@ -44,7 +44,12 @@ public record BackupJob(@Fixed long id, Spec spec, Status status, long endTimest
    * @param threadCount for each server, or 0 for the default
    */
   public record Spec(
-      Kind kind, String location, String endpoint, long keyId, int threadCount, RestoreOptions restore) {
+      Kind kind,
+      String location,
+      String endpoint,
+      long keyId,
+      int threadCount,
+      RestoreOptions restore) {
     public static final int MAX_THREAD_COUNT = 256;
     private static final int MAX_TEXT_LENGTH = 1024;
 

@@ -1,9 +1,8 @@
 package io.probekv.protocol.client;
 
+import io.probekv.protocol.SnapshotInfo;
 import io.probekv.protocol.backup.BackupJob;
 import io.probekv.protocol.backup.RangeTask;
-
-import io.probekv.protocol.SnapshotInfo;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Inventory;
@@ -112,5 +111,6 @@ public sealed interface ClusterReply extends Reply {
    */
   @Tag(58)
   @Since(ClusterVersions.THIRD)
-  record RangeProgress(List<RangeTask.Result> results, long keyCount, String delay) implements ClusterReply {}
+  record RangeProgress(List<RangeTask.Result> results, long keyCount, String delay)
+      implements ClusterReply {}
 }

@@ -1,9 +1,8 @@
 package io.probekv.protocol.client;
 
+import io.probekv.protocol.Limits;
 import io.probekv.protocol.backup.BackupJob;
 import io.probekv.protocol.backup.RangeTask;
-
-import io.probekv.protocol.Limits;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReleaseInfo;

@@ -35,13 +35,15 @@ public sealed interface ShardRequest
    * @param requiresRestriction whether a shard that is not restricted keeps its mode
    */
   @Tag(1)
-  record SetWriteMode(WriteMode mode, @Fixed long replacedOwnerId, boolean requiresRestriction) implements ShardRequest {
+  record SetWriteMode(WriteMode mode, @Fixed long replacedOwnerId, boolean requiresRestriction)
+      implements ShardRequest {
     public SetWriteMode(WriteMode mode, long replacedOwnerId) {
       this(mode, replacedOwnerId, false);
     }
 
     public boolean canReplace(WriteMode current) {
-      return current.allowsChange(mode, replacedOwnerId) && (current.isRestricted() || !requiresRestriction);
+      return current.allowsChange(mode, replacedOwnerId)
+          && (current.isRestricted() || !requiresRestriction);
     }
 
     @Override

@@ -55,12 +55,15 @@ public final class BackupHost {
 
   /** Stands in if the server was started with only its own jar. */
   private static final class MissingService implements BackupService {
-    private static final String MESSAGE = "a server's class path lacks probekv-backup; start it with bin/probekv";
+    private static final String MESSAGE =
+        "a server's class path lacks probekv-backup; start it with bin/probekv";
 
     @Override
     public Map<Long, BackupJob.Status> coordinateJobs(List<BackupJob> jobs) {
       return jobs.stream()
-          .collect(Collectors.toMap(BackupJob::id, job -> new BackupJob.Status(BackupJob.State.FAILED, MESSAGE, 0)));
+          .collect(
+              Collectors.toMap(
+                  BackupJob::id, job -> new BackupJob.Status(BackupJob.State.FAILED, MESSAGE, 0)));
     }
 
     @Override

@@ -33,9 +33,7 @@ public interface BackupService {
     BackupService createService(Settings settings);
   }
 
-  /**
-   * Is called periodically. Coordinates exactly {@code jobs}, and returns their statuses by id.
-   */
+  /** Is called periodically. Coordinates exactly {@code jobs}, and returns their statuses by id. */
   Map<Long, BackupJob.Status> coordinateJobs(List<BackupJob> jobs);
 
   Reply processRanges(ClusterRequest.ProcessRanges request);

@@ -17,7 +17,8 @@ public final class ObjectStoreOptions {
   @Option(
       names = "--s3-endpoint",
       paramLabel = "URL",
-      description = "The only object store for s3:// backups, such as https://s3.eu-west-1.amazonaws.com.")
+      description =
+          "The only object store for s3:// backups, such as https://s3.eu-west-1.amazonaws.com.")
   @Nullable String endpoint;
 
   @Option(
@@ -57,7 +58,12 @@ public final class ObjectStoreOptions {
     }
     if (bytes.length < MIN_KEY_BYTES || bytes.length > MAX_KEY_BYTES) {
       throw new IllegalArgumentException(
-          "--backup-key-file " + file + " must have " + MIN_KEY_BYTES + " to " + MAX_KEY_BYTES
+          "--backup-key-file "
+              + file
+              + " must have "
+              + MIN_KEY_BYTES
+              + " to "
+              + MAX_KEY_BYTES
               + " bytes; create one with 'openssl rand -hex 32'");
     }
     int length = bytes.length;

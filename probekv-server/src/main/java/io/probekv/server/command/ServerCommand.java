@@ -1,8 +1,5 @@
 package io.probekv.server.command;
 
-import io.probekv.server.backup.ObjectStoreOptions;
-import picocli.CommandLine.Mixin;
-
 import static io.probekv.server.command.OptionChecks.requireRange;
 
 import io.probekv.core.node.NodeSettings;
@@ -11,6 +8,7 @@ import io.probekv.core.stripe.StripeSettings;
 import io.probekv.core.txn.context.TxnSettings;
 import io.probekv.server.Server;
 import io.probekv.server.ServerSettings;
+import io.probekv.server.backup.ObjectStoreOptions;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.loop.PacketPacer;
 import io.probekv.server.net.Listener;
@@ -27,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code probekv server}. */
@@ -106,7 +105,7 @@ public final class ServerCommand implements Callable<Integer> {
       description = "Append logins, denials, changes and exports to FILE, as JSON lines.")
   @Nullable Path auditLogFile;
 
- @Mixin ObjectStoreOptions objectStore = new ObjectStoreOptions();
+  @Mixin ObjectStoreOptions objectStore = new ObjectStoreOptions();
 
   @Option(
       names = "--insecure",
@@ -252,8 +251,8 @@ public final class ServerCommand implements Callable<Integer> {
         isStandalone,
         tlsDirectory,
         auditLogFile,
- objectStore.parseEndpoint(),
- objectStore.checkKeyFile(),
+        objectStore.parseEndpoint(),
+        objectStore.checkKeyFile(),
         loopCount,
         maxPacketRate,
         (long) storageMemoryMb << 20,

@@ -2,10 +2,10 @@ package io.probekv.sim.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.backup.SimBackup;
 import io.probekv.bench.history.Attempt;
 import io.probekv.bench.history.FeedAudit;
 import io.probekv.bench.history.History;
-import io.probekv.backup.SimBackup;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.TransactionOptions;
 import io.probekv.client.feed.FeedBatch;

@@ -21,8 +21,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * The leader's cache evicts each snapshot that a scan chooses before the shard retains it. The scan
- * tries 8 newer ones. See journal/bugs/scan-fails-after-accepted-loss.md.
+ * The leader's cache evicts each snapshot that a scan chooses before the shard retains it, and the
+ * pins do not announce the retention, as those of release 1.1.0. The scan tries 8 newer ones. See
+ * journal/bugs/scan-fails-after-accepted-loss.md.
  */
 final class RetentionLimitTest extends StripeFixture {
   private static final int MAX_RESTART_COUNT = 8;
@@ -54,6 +55,7 @@ final class RetentionLimitTest extends StripeFixture {
 
   private ScanPage readFirstPage(int evictionCount) {
     writeKeys("key:");
+    cluster.getNetwork().addFilter(this::replaceAnnouncingPin);
     List<Envelope> retentions = new ArrayList<>();
     Runnable removeFilter =
         cluster
@@ -74,6 +76,25 @@ final class RetentionLimitTest extends StripeFixture {
     }
     removeFilter.run();
     return clients.awaitResult(firstPage);
+  }
+
+  private boolean replaceAnnouncingPin(Envelope sent) {
+    if (!(sent.message() instanceof ShardMessage.PinSnapshot pin) || !pin.mayBeRetained()) {
+      return true;
+    }
+    ShardMessage unannounced =
+        new ShardMessage.PinSnapshot(
+            pin.shardId(),
+            pin.txnId(),
+            pin.waitId(),
+            pin.timestamp(),
+            pin.firstSlot(),
+            pin.endSlot(),
+            pin.isResumed());
+    cluster
+        .getNetwork()
+        .deliverMessage(new Envelope(sent.from(), sent.to(), unannounced, sent.epochId()));
+    return false;
   }
 
   private static long getLastTimestamp(List<Envelope> retentions) {

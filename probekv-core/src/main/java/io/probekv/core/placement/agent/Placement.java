@@ -1,12 +1,9 @@
 package io.probekv.core.placement.agent;
 
-import io.probekv.core.placement.group.PlacementLeader;
-import io.probekv.protocol.backup.BackupJob;
-import java.util.Map;
-
 import io.probekv.core.placement.ActiveVersion;
 import io.probekv.core.placement.PlacementSettings;
 import io.probekv.core.placement.group.PlacementGroup;
+import io.probekv.core.placement.group.PlacementLeader;
 import io.probekv.core.placement.map.IndexedMap;
 import io.probekv.core.placement.map.MapRouter;
 import io.probekv.core.placement.report.LoopMeter;
@@ -21,6 +18,7 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
+import io.probekv.protocol.backup.BackupJob;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
@@ -33,6 +31,7 @@ import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.peer.PlacementMessage.GroupReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

@@ -3,6 +3,8 @@ package io.probekv.core.placement.group;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.backup.BackupJob;
+import io.probekv.protocol.backup.BackupJob.State;
+import io.probekv.protocol.backup.BackupJob.Status;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
@@ -12,10 +14,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-import io.probekv.protocol.backup.BackupJob.State;
-import io.probekv.protocol.backup.BackupJob.Status;
-
-/** The placement leader's side of backup jobs: it logs their start and end, and shows their progress. */
+/**
+ * The placement leader's side of backup jobs: it logs their start and end, and shows their
+ * progress.
+ */
 public final class BackupJobTable {
   private static final int MAX_RUNNING_COUNT = 8;
   private static final int MAX_COUNT = 32;
@@ -67,7 +69,8 @@ public final class BackupJobTable {
         return null;
       }
     }
-    return new ClusterReply.BackupJobs(group.getBackupJobs().stream().map(this::addProgress).toList());
+    return new ClusterReply.BackupJobs(
+        group.getBackupJobs().stream().map(this::addProgress).toList());
   }
 
   private @Nullable Reply startJob(ClusterRequest.StartBackupJob start, Runnable retry) {
@@ -78,11 +81,17 @@ public final class BackupJobTable {
         return new ClusterReply.BackupJobs(List.of(addProgress(job)));
       }
       if (!job.hasEnded() && conflicts(job.spec(), spec)) {
-        problem = "the cluster is running another job on " + job.spec().location() + "; see 'probekv backup-jobs'";
+        problem =
+            "the cluster is running another job on "
+                + job.spec().location()
+                + "; see 'probekv backup-jobs'";
       }
     }
     if (listRunningJobs().size() >= MAX_RUNNING_COUNT) {
-      problem = "the cluster is running the limit of " + MAX_RUNNING_COUNT + " jobs; see 'probekv backup-jobs'";
+      problem =
+          "the cluster is running the limit of "
+              + MAX_RUNNING_COUNT
+              + " jobs; see 'probekv backup-jobs'";
     }
     if (problem != null) {
       return Reply.Failure.of(ErrorCode.ERR, problem);
@@ -98,7 +107,8 @@ public final class BackupJobTable {
   private boolean canJoin(BackupJob job) {
     return job.status().state() == State.RUNNING
         || (job.status().state() == State.SUCCEEDED
-            && (job.spec().kind() == BackupJob.Kind.BACKUP || job.spec().kind() == BackupJob.Kind.RESTORE)
+            && (job.spec().kind() == BackupJob.Kind.BACKUP
+                || job.spec().kind() == BackupJob.Kind.RESTORE)
             && group.getClock().readTimeMicros() - job.endTimestamp() < RESULT_LIFETIME_MICROS);
   }
 
@@ -112,7 +122,8 @@ public final class BackupJobTable {
     Status progress = progressById.get(job.id());
     return progress == null || job.hasEnded()
         ? job
-        : job.withStatus(new Status(job.status().state(), progress.message(), progress.savedTimestamp()), 0);
+        : job.withStatus(
+            new Status(job.status().state(), progress.message(), progress.savedTimestamp()), 0);
   }
 
   private List<BackupJob> listRunningJobs() {
@@ -124,7 +135,8 @@ public final class BackupJobTable {
   }
 
   /** Does nothing while another proposal is pending, so its callers are repeated. */
-  private void replaceJob(@Nullable BackupJob removed, @Nullable BackupJob added, Runnable onApplied) {
+  private void replaceJob(
+      @Nullable BackupJob removed, @Nullable BackupJob added, Runnable onApplied) {
     if (group.canPropose()) {
       List<BackupJob> jobs = new ArrayList<>(group.getBackupJobs());
       jobs.remove(removed);

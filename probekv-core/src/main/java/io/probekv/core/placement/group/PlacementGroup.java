@@ -1,7 +1,5 @@
 package io.probekv.core.placement.group;
 
-import io.probekv.protocol.backup.BackupJob;
-
 import static io.probekv.protocol.cluster.ClusterMap.PLACEMENT_GROUP_ID;
 
 import io.probekv.core.placement.ActiveVersion;
@@ -16,6 +14,7 @@ import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
+import io.probekv.protocol.backup.BackupJob;
 import io.probekv.protocol.cluster.ClusterEpoch;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.MapDelta;
@@ -72,7 +71,7 @@ public final class PlacementGroup implements StateMachine {
       @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
           long survivingMapVersion,
       @Since(ClusterVersions.THIRD) @Nullable SnapshotCatalog snapshots,
- @Since(ClusterVersions.THIRD) List<BackupJob> backupJobs) {
+      @Since(ClusterVersions.THIRD) List<BackupJob> backupJobs) {
     int getFreeServerId() {
       return computeIdAfter(skippedServerIds.stream(), nextServerId);
     }
@@ -84,10 +83,10 @@ public final class PlacementGroup implements StateMachine {
       int nextShardId,
       @Since(value = ClusterVersions.SECOND, section = 3) int skippedServerIdCount,
       @Since(ClusterVersions.THIRD) @Nullable SnapshotCatalog snapshots,
- @Since(ClusterVersions.THIRD) @Nullable BackupJobs backupJobs) {}
+      @Since(ClusterVersions.THIRD) @Nullable BackupJobs backupJobs) {}
 
- /** All of the jobs, in a command that changes them. */
- record BackupJobs(List<BackupJob> jobs) {}
+  /** All of the jobs, in a command that changes them. */
+  record BackupJobs(List<BackupJob> jobs) {}
 
   private final Loop loop;
   private final ReplicatedLog log;
@@ -131,7 +130,10 @@ public final class PlacementGroup implements StateMachine {
             getMaxShardId(map) + 1,
             map.servers().size(),
             map.shards().size(),
-            List.of(), 0, null, List.of()));
+            List.of(),
+            0,
+            null,
+            List.of()));
   }
 
   static State readState(Store store) {
@@ -193,7 +195,9 @@ public final class PlacementGroup implements StateMachine {
             deletedServerIds,
             newest.listGroups(),
             listNewEpochs()),
-        Math.max(state.nextShardId(), getMaxShardId(newest) + 1) + SKIPPED_SHARD_ID_COUNT, null, null);
+        Math.max(state.nextShardId(), getMaxShardId(newest) + 1) + SKIPPED_SHARD_ID_COUNT,
+        null,
+        null);
   }
 
   /** Returns the epochs if the state lacks one, and may therefore list a lost child. */
@@ -277,7 +281,8 @@ public final class PlacementGroup implements StateMachine {
         getClusterVersion(),
         delta,
         state.nextShardId(),
-        new SnapshotCatalog(delta.version(), entries), null);
+        new SnapshotCatalog(delta.version(), entries),
+        null);
   }
 
   List<BackupJob> getBackupJobs() {
@@ -303,7 +308,11 @@ public final class PlacementGroup implements StateMachine {
   }
 
   private void proposeDelta(
-      int clusterVersion, MapDelta delta, int nextShardId, @Nullable SnapshotCatalog snapshots, @Nullable BackupJobs jobs) {
+      int clusterVersion,
+      MapDelta delta,
+      int nextShardId,
+      @Nullable SnapshotCatalog snapshots,
+      @Nullable BackupJobs jobs) {
     int skippedCount = recovery != null ? SKIPPED_SERVER_ID_COUNT : 0;
     log.propose(
         COMMAND_CODEC.encode(
@@ -380,7 +389,7 @@ public final class PlacementGroup implements StateMachine {
             .toList(),
         startsEpoch ? state.map().version() : state.survivingMapVersion(),
         command.snapshots() != null ? command.snapshots() : state.snapshots(),
- command.backupJobs() != null ? command.backupJobs().jobs() : state.backupJobs());
+        command.backupJobs() != null ? command.backupJobs().jobs() : state.backupJobs());
   }
 
   private static int computeIdAfter(Stream<Integer> serverIds, int minId) {

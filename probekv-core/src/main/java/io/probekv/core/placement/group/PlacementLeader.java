@@ -48,7 +48,7 @@ public final class PlacementLeader {
   private final SplitPlanner splitPlanner;
   private final UpgradeFinalizer finalizer;
   private final SnapshotPlanner snapshots;
-private final BackupJobTable backupJobs;
+  private final BackupJobTable backupJobs;
   private final PlanSchedule planSchedule;
   private final MapUpdateSender mapUpdates;
   private final Int2LongOpenHashMap answerMicrosByServer = new Int2LongOpenHashMap();
@@ -70,7 +70,7 @@ private final BackupJobTable backupJobs;
     splitPlanner = new SplitPlanner(loop, group, reports, actions);
     finalizer = new UpgradeFinalizer(loop, group);
     snapshots = new SnapshotPlanner(loop, group);
-backupJobs = new BackupJobTable(loop, group);
+    backupJobs = new BackupJobTable(loop, group);
     mapUpdates = new MapUpdateSender(loop, group);
   }
 
@@ -79,8 +79,8 @@ backupJobs = new BackupJobTable(loop, group);
   }
 
   public BackupJobTable getBackupJobs() {
- return backupJobs;
- }
+    return backupJobs;
+  }
 
   public void handleRelease(int from, RunningRelease answer) {
     finalizer.recordRelease(from, answer);
