@@ -209,7 +209,10 @@ final class StandbyTest {
     for (int i = 0; i < 200; i++) {
       clients.awaitResult(primaryClient.writeAsync(adds));
       if (i % 25 == 12) {
-        standby.openConnection(1).sendRequest(new ClusterRequest.Split(keys.get(i / 25).getSlot()));
+        var unused =
+            standby
+                .openConnection(1)
+                .sendRequest(new ClusterRequest.Split(keys.get(i / 25).getSlot()));
       }
       simulator.runForMs(20);
     }
