@@ -19,7 +19,7 @@ public final class KeyPermitLimit implements PermitLimit {
   private static final double ADAPTATION_GAIN = 0.002;
 
   private static final int MIN_QUEUE_LIMIT = 32;
-  private static final double DECREASE_PER_LONG_QUEUE = 0.25;
+  private static final double DECREASE_PER_LONG_QUEUE = 0.002;
   private static final double INCREASE_PER_LEASE = DECREASE_PER_LONG_QUEUE / 4;
 
   private final double blockedShare;
@@ -47,8 +47,8 @@ public final class KeyPermitLimit implements PermitLimit {
   public void recordLongQueues(int handoverCount, int congestedKeyCount) {
     int keyLimit = computeLimit(permitsPerKey, congestedKeyCount);
     if (handoverCount > 0) {
-      double decrease = DECREASE_PER_LONG_QUEUE * handoverCount;
-      queueLimit = Math.max(MIN_QUEUE_LIMIT, Math.min(queueLimit, keyLimit) - decrease);
+      double factor = 1 - DECREASE_PER_LONG_QUEUE * handoverCount;
+      queueLimit = Math.max(MIN_QUEUE_LIMIT, Math.min(queueLimit, keyLimit) * factor);
     } else if (queueLimit > keyLimit) {
       queueLimit = Double.POSITIVE_INFINITY;
     }
@@ -56,7 +56,7 @@ public final class KeyPermitLimit implements PermitLimit {
 
   @Override
   public void adaptLimit(int conflictSample, boolean endsLease, boolean hasBacklog) {
-    queueLimit += endsLease ? INCREASE_PER_LEASE : 0;
+    queueLimit *= endsLease ? 1 + INCREASE_PER_LEASE : 1;
     // A limit that delays no request has no effect on the conflict rate.
     if (conflictSample != PermitMessage.NO_SAMPLE && hasBacklog) {
       double error = blockedShare - conflictSample / permitsPerKey;

@@ -2,9 +2,11 @@ package io.probekv.sim.contention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.ErrorCode;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,5 +28,21 @@ class MixRecoveryTest {
     assertThat(seconds.get(5).getCommitCount()).isGreaterThan(command.rates.get(5) * 4 / 5);
     assertThat(seconds.get(5).getPercentileMs(50))
         .isLessThan(2 * seconds.get(1).getPercentileMs(50));
+  }
+
+  @Test
+  void excessOfAnOverloadedMerchantIsRefusedInsteadOfRetried() {
+    command.mix.runsCheckouts = true;
+    command.mix.accountCount = 10_000;
+    command.mix.skew = 0.99;
+    command.hopMicros = 3000;
+    command.clientHopMicros = 3000;
+    command.rates = Collections.nCopies(12, 2500);
+
+    MixCommand.Second last = command.measureSeconds().get(11);
+
+    assertThat(last.getCommitCount()).isGreaterThan(500);
+    assertThat(last.abortCounts.getOrDefault(ErrorCode.ABORTED, 0)).isLessThan(100);
+    assertThat(last.getPercentileMs(99)).isLessThan(4500);
   }
 }

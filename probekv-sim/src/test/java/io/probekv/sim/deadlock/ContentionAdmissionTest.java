@@ -126,6 +126,7 @@ class ContentionAdmissionTest extends FullPoolFixture {
     lengthenBacklog();
 
     fixture.simulator.runUntil("the abort", 3000, read::isDone);
+    fixture.simulator.runForMs(400);
 
     assertThat(blocked.getFailure().code()).isEqualTo(ErrorCode.ABORTED);
     assertThat(starting.hasEnded()).isFalse();

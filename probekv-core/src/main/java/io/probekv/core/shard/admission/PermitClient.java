@@ -43,6 +43,9 @@ public final class PermitClient {
    */
   static final int MAX_QUEUE_LENGTH_WITH_PERMIT = 4;
 
+  /** Bounds a lock holder's wait while the pool refuses requests. Any deadlock is broken sooner. */
+  static final int MAX_HOLDER_WAIT_MS = 2000;
+
   static final long RESEND_INTERVAL_MS = PermitPool.LEASE_MS * 3 / 10;
   private static final int SHARDS_PER_POOL = 128;
 
@@ -394,13 +397,23 @@ public final class PermitClient {
       recordFullPool(PermitMessage.Backlog.SHORT);
       congestedKeys.recordBacklog(requester.key, loop.getMonotonicMs());
     }
-    if (reply.status() == PermitMessage.Status.GRANTED) {
+    if (reply.status() == PermitMessage.Status.GRANTED && isQueueTooLong(requester)) {
+      listener.onCallRefused(requester.getDeferredCall(), requester.key);
+    } else if (reply.status() == PermitMessage.Status.GRANTED) {
       admitRequester(requester);
     } else if (reply.status() == PermitMessage.Status.REFUSED) {
       overloadedUntilMs =
           requester.isLarge ? overloadedUntilMs : loop.getMonotonicMs() + settings.maxBurstMs();
       listener.onCallRefused(requester.getDeferredCall(), requester.key);
     }
+  }
+
+  /** Returns whether a lock holder would exceed the longest wait that an overloaded pool allows. */
+  private boolean isQueueTooLong(Requester requester) {
+    return isOverloaded()
+        && !requester.isLarge
+        && !requester.getDeferredCall().options().first()
+        && !table.admitsFirstLock(requester.key, requester.age, MAX_HOLDER_WAIT_MS);
   }
 
   /** The local limit bounds a burst that arrives before the pool's notice. */
