@@ -102,8 +102,8 @@ def main() -> None:
         for line in bench.stdout:
             fields = line.replace(",", "").split()
             if len(fields) <= 14 or fields[1] != "s":
-                if re.match("Audit: |The load generator|probekv: |Unknown", line):
-                    print(line[:60].strip())
+                if re.search("^(Audit|probekv): |^The load generator|answered", line):
+                    print(line[: 120 if "answered" in line else 30].strip())
                 continue
             rows.append([float(fields[index].split("/")[0]) for index in (2, 5, 8, 14)])
             step_index, second = divmod(len(rows) - RAMP_SECONDS, STEP_SECONDS)
