@@ -24,7 +24,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The wire state of one attempt. Callers may be on any thread; the state changes only on the
+ * The reads and the end of one attempt. Callers may be on any thread; the state changes only on the
  * attempt's loop.
  *
  * <p>An attempt reads, and then ends in one of three ways. It commits its writes; or it validates
@@ -44,7 +44,7 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
   private final ClientLoop loop;
   private final TransactionOptions options;
   private final RetryPolicy retries;
-  private final boolean readsUncommitted;
+  private final CoordinatorSession session;
   private final CompletableFuture<@Nullable Void> outcome = new CompletableFuture<>();
   private final List<Read<?>> pendingReads = new ArrayList<>(2);
 
@@ -57,23 +57,9 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
   private @Nullable TxnRequest sentCommit;
   private @Nullable Reply commitReply;
   private Reply.@Nullable Failure stopCause;
-
-  /**
-   * Why an earlier request was not sent. No later one may be, since it would lack {@code begin}.
-   */
-  private Reply.@Nullable Failure sendFailure;
-
   private @Nullable ProbeKvException failure;
-  private @Nullable Connection connection;
-  private @Nullable DirectLocks directLocks;
   private @Nullable ScanRecovery scanRecovery;
   private @Nullable Runnable endTask;
-  private long handle;
-
-  private long firstRequestId;
-  private long lastRequestId;
-  private int routingSlot;
-  private boolean openOnServer;
   private boolean awaitsBarrier;
   private boolean commitStarted;
   private boolean hasObservedValues;
@@ -90,7 +76,7 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
     this.loop = loop;
     this.options = options;
     this.retries = retries;
-    this.readsUncommitted = readsUncommitted && retries.allowsRetry();
+    session = new CoordinatorSession(loop, options, retries, readsUncommitted && retries.allowsRetry(), this);
   }
 
   /**
@@ -103,7 +89,7 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
             && commitStarted
             && failure != null
             && failure.getCode() == ErrorCode.ABORTED;
-    return new TransactionAttempt(loop, options, retries, readsUncommitted && !needsCommittedReads);
+    return new TransactionAttempt(loop, options, retries, session.readsUncommitted() && !needsCommittedReads);
   }
 
   /** Returns the time left until the deadline, or 0 without one. */
@@ -133,7 +119,7 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
   }
 
   boolean isDisconnected() {
-    return loop.isClosed() || (connection != null && connection.getCloseCause() != null);
+    return session.isDisconnected();
   }
 
   @Nullable CommitWindow createCommitWindow() {
@@ -198,7 +184,7 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
         () -> {
           if (commitFactory == null) {
             commitFactory = factory;
-            routingSlot = connection == null ? slot : routingSlot;
+            session.proposeSlot(slot);
           }
           sendCommitIfReady();
         });
@@ -261,13 +247,8 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
             return;
           }
           stopCause = cause;
-          if (sentCommit == null
-              || connection == null
-              || !Connection.hasWrites(sentCommit)
-              || connection.tryWithdraw(lastRequestId)) {
+          if (sentCommit == null || !Connection.hasWrites(sentCommit) || session.cancelCommit()) {
             fail(cause);
-          } else {
-            connection.send(new TxnRequest.Rollback(handle), true, reply -> {});
           }
         });
   }
@@ -309,8 +290,8 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
 
   @Override
   public void sendIfIdle(RequestFactory factory, Consumer<Reply> callback) {
-    if (openOnServer && connection != null && pendingReads.isEmpty()) {
-      sendRequest(factory.createRequest(handle, null), callback);
+    if (session.isOpen() && pendingReads.isEmpty()) {
+      sendRequest(session.createLaterRequest(factory), callback);
     }
   }
 
@@ -388,28 +369,22 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
       }
       isSent = true;
       awaitsBarrier = isBarrier;
-      routingSlot = connection == null ? slot : routingSlot;
-      TxnRequest request = createRequest(factory, this);
+      session.proposeSlot(slot);
+      TxnRequest request = session.createRequest(factory, this);
       if (request instanceof TxnRequest.Scan scan) {
         sentScan = getScanRecovery().createRequest(scan);
         request = sentScan;
       }
       if (request != null && !trySendDirectly(request)) {
-        openOnServer = !(request instanceof TxnRequest.Get);
+        session.setOpen(!(request instanceof TxnRequest.Get));
         requestId = sendRequest(request, this);
       }
     }
 
     private boolean trySendDirectly(TxnRequest request) {
-      // Only the coordinator checks a read against the expiry.
-      return directLocks != null
-          && options.getExpiryTimestamp() == 0
-          && pendingReads.size() == 1
+      return pendingReads.size() == 1
           && request instanceof TxnRequest.Read read
-          && directLocks.trySend(
-              read,
-              Objects.requireNonNull(connection),
-              reply -> loop.runGuarded(() -> onDirectResult(reply), TransactionAttempt.this));
+          && session.trySendDirectly(read, this::onDirectResult);
     }
 
     private void onDirectResult(@Nullable Reply reply) {
@@ -417,7 +392,7 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
         accept(reply);
         return;
       }
-      TxnRequest request = outcome.isDone() ? null : createRequest(factory, this);
+      TxnRequest request = outcome.isDone() ? null : session.createRequest(factory, this);
       if (request != null) {
         requestId = sendRequest(request, this);
       }
@@ -430,9 +405,9 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
       }
       if (reply instanceof Reply.Failure refusal) {
         Reply.Failure cause =
-            scanRecovery == null || connection == null
+            scanRecovery == null || !session.hasCoordinator()
                 ? refusal
-                : scanRecovery.recoverRead(factory, sentScan, refusal, connection.isResponsive());
+                : scanRecovery.recoverRead(factory, sentScan, refusal, session.isResponsive());
         if (cause != null) {
           handleFailure(cause);
         }
@@ -450,16 +425,10 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
         scanRecovery.recordReply(factory, sentScan, reply, pendingReads.size());
       }
       if (reply instanceof TxnReply.Values values) {
-        loop.getRoutingTable().recordLeader(slot, values.leaderId());
         hasReadUncommitted |= values.hasUncommitted();
-        if (values.attempt() != null) {
-          directLocks = new DirectLocks(loop, values.attempt(), options);
-        }
-        if (directLocks != null && values.hasCongestedLock()) {
-          directLocks.recordCongestedLock();
-        }
+        session.recordValues(slot, values);
       }
-      hasObservedValues |= openOnServer;
+      hasObservedValues |= session.isOpen();
       pendingReads.remove(this);
       if (isBarrier) {
         awaitsBarrier = false;
@@ -497,20 +466,14 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
 
   @Override
   public void restartTransaction(ErrorCode cause, RequestFactory firstRequest, long delayMicros) {
-    suspectCoordinator(cause);
-    connection = null;
-    sendFailure = null;
-    handle = 0;
-    firstRequestId = 0;
-    lastRequestId = 0;
-    openOnServer = false;
+    session.restart(cause);
     awaitsBarrier = true;
     pendingReads.removeIf(read -> read.factory == firstRequest);
     for (Read<?> read : pendingReads) {
       read.isSent = false;
       read.requestId = 0;
     }
-    Read<Reply> barrier = new Read<>(routingSlot, firstRequest, reply -> reply, true);
+    Read<Reply> barrier = new Read<>(session.getRoutingSlot(), firstRequest, reply -> reply, true);
     pendingReads.add(0, barrier);
     loop.schedule(
         delayMicros,
@@ -534,9 +497,9 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
       Consumer<Reply> callback =
           reply -> handleCommitReply(buffer == null ? reply : reply.restoreOperation(buffer));
       commitStarted = true;
-      sentCommit = createRequest(factory, callback);
+      sentCommit = session.createRequest(factory, callback);
       if (sentCommit != null) {
-        openOnServer = false;
+        session.setOpen(false);
         sendRequest(sentCommit, callback);
       }
     }
@@ -575,128 +538,22 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
     return commitReply instanceof Reply.Ok ok ? ok.commitTimestamp() : 0;
   }
 
-  /**
-   * Returns the next request, or null if it cannot be sent, which {@code callback} is then told.
-   */
-  private @Nullable TxnRequest createRequest(RequestFactory factory, Consumer<Reply> callback) {
-    boolean isFirst = connection == null;
-    if (isFirst) {
-      connection = loop.selectConnection(routingSlot);
-      handle = loop.allocateHandle();
-    }
-    if (connection == null) {
-      callback.accept(ClientThreads.CLIENT_CLOSED);
-      return null;
-    }
-    long nowMicros = isFirst ? loop.getNowMicros() : 0;
-    Reply.Failure cause =
-        sendFailure != null ? sendFailure : findSendFailure(connection, isFirst, nowMicros);
-    if (cause != null) {
-      sendFailure = cause;
-
-      // Deferred, so that a caller that starts a transaction from each completion does not recurse.
-      long failedHandle = handle;
-      loop.schedule(0, () -> deliverReply(failedHandle, callback, cause));
-    } else {
-      return factory.createRequest(
-          handle,
-          isFirst
-              ? options.toAttemptOptions(
-                  retries.getAge(),
-                  readsUncommitted,
-                  retries.getRemainingMs(nowMicros),
-                  retries.getRetryRemainingMs(nowMicros))
-              : null);
-    }
-    return null;
-  }
-
-  private Reply.@Nullable Failure findSendFailure(
-      Connection selected, boolean isFirst, long nowMicros) {
-    if (selected.getCloseCause() != null) {
-      return selected.getCloseCause();
-    }
-    if (isFirst) {
-      return selected.getStartThrottle().findRefusal(nowMicros, loop.getRuntime().getRandom());
-    }
-    return selected.isResponsive()
-        ? null
-        : Reply.Failure.of(ErrorCode.UNAVAILABLE, "the coordinator stopped replying");
-  }
-
   /** Returns the request's id. */
   private long sendRequest(TxnRequest request, Consumer<Reply> callback) {
-    boolean abandonable = options.idempotent() || !Connection.hasWrites(request);
-    Connection coordinator = Objects.requireNonNull(connection);
-    boolean isFirst = lastRequestId == 0;
-    long sentHandle = handle;
-    Consumer<Reply> onReply =
-        reply -> {
-          if (isFirst) {
-            coordinator.getStartThrottle().recordFirstReply(reply, loop.getNowMicros());
-          }
-          deliverReply(sentHandle, callback, reply);
-        };
-    long requestId =
-        isRepeatable(request)
-            ? coordinator.sendRepeatable(addGrants(request), isUrgent(), onReply)
-            : coordinator.send(addGrants(request), abandonable, isUrgent(), onReply);
-    // On a closed connection the callback has run, and may have restarted the transaction.
-    if (sentHandle == handle) {
-      lastRequestId = requestId;
-      firstRequestId = isFirst ? requestId : firstRequestId;
-    }
+    boolean isRepeatable =
+        (options.idempotent() || request instanceof TxnRequest.Get)
+            && scanRecovery == null
+            && retries.allowsRetry();
+    long requestId = session.sendRequest(request, isRepeatable, pendingReads.size() <= 1, callback);
     if (scanRecovery != null) {
       scanRecovery.recordRequest();
     }
     return requestId;
   }
 
-  /** An urgent request may pass earlier ones, so it must be the attempt's only request. */
-  private boolean isUrgent() {
-    return directLocks != null && directLocks.hasCongestedLock() && pendingReads.size() <= 1;
-  }
-
-  /** Returns whether giving up {@code request} costs its caller no more than a retry. */
-  private boolean isRepeatable(TxnRequest request) {
-    return (options.idempotent() || request instanceof TxnRequest.Get)
-        && scanRecovery == null
-        && retries.allowsRetry();
-  }
-
-  /** Ignores the replies of a transaction whose snapshot another has resumed. */
-  private void deliverReply(long sentHandle, Consumer<Reply> callback, Reply reply) {
-    if (sentHandle == handle) {
-      try {
-        callback.accept(reply);
-      } catch (Throwable e) {
-        loop.reportError(e, this);
-      }
-    }
-  }
-
-  private TxnRequest addGrants(TxnRequest request) {
-    return directLocks == null ? request : directLocks.addGrants(request);
-  }
-
   private void handleFailure(Reply.Failure cause) {
-    ErrorCode code = cause.code();
-    // The coordinator has already ended a refused attempt; a rollback would add to the overload.
-    openOnServer &= code != ErrorCode.OVERLOADED;
-    if (cause.getReason() == FailureReason.SHUTTING_DOWN && connection != null) {
-      loop.markStopping(connection.getAddress());
-    }
-    suspectCoordinator(code);
+    session.recordFailure(cause);
     fail(cause);
-  }
-
-  private void suspectCoordinator(ErrorCode code) {
-    if ((code == ErrorCode.UNAVAILABLE || code == ErrorCode.OUTCOME_UNKNOWN)
-        && connection != null
-        && connection.isResponsive()) {
-      // The coordinator may answer pings while it is draining or partitioned from its peers.
-      loop.suspectCoordinator(routingSlot, connection.getAddress());
-    }
   }
 
   private void fail(Reply.Failure cause) {
@@ -731,21 +588,10 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
 
   /** Withdraws the unwritten reads, and rolls back what the written requests have left open. */
   private void releaseLocks(Consumer<Reply> onReleased) {
-    if (connection == null || firstRequestId == 0) {
-      onReleased.accept(ROLLED_BACK);
-      return;
-    }
     for (int i = 0; i < pendingReads.size(); i++) {
-      connection.tryWithdraw(pendingReads.get(i).requestId);
+      session.withdrawRequest(pendingReads.get(i).requestId);
     }
-    boolean needsRollback =
-        connection.mayHaveWritten(firstRequestId)
-            && (openOnServer || !connection.mayHaveWritten(lastRequestId));
-    openOnServer = false;
-    firstRequestId = 0;
-    if (needsRollback) {
-      connection.send(addGrants(new TxnRequest.Rollback(handle)), true, isUrgent(), onReleased);
-    } else {
+    if (!session.tryRollBack(pendingReads.size() <= 1, onReleased)) {
       onReleased.accept(ROLLED_BACK);
     }
   }
