@@ -76,7 +76,9 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
     this.loop = loop;
     this.options = options;
     this.retries = retries;
-    session = new CoordinatorSession(loop, options, retries, readsUncommitted && retries.allowsRetry(), this);
+    session =
+        new CoordinatorSession(
+            loop, options, retries, readsUncommitted && retries.allowsRetry(), this);
   }
 
   /**
@@ -89,7 +91,8 @@ final class TransactionAttempt implements ScanRecovery.Owner, ClientLoop.ErrorHa
             && commitStarted
             && failure != null
             && failure.getCode() == ErrorCode.ABORTED;
-    return new TransactionAttempt(loop, options, retries, session.readsUncommitted() && !needsCommittedReads);
+    return new TransactionAttempt(
+        loop, options, retries, session.readsUncommitted() && !needsCommittedReads);
   }
 
   /** Returns the time left until the deadline, or 0 without one. */

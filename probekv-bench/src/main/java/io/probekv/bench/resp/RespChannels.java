@@ -40,20 +40,22 @@ final class RespChannels {
 
   private static final AttributeKey<RespConnection> CONNECTION =
       AttributeKey.valueOf(RespChannels.class, "connection");
-  private static final AttributeKey<Boolean> IS_ACCEPTED =
-      AttributeKey.valueOf(RespChannels.class, "isAccepted");
 
   private final int slot;
   private final int sharedCount;
   private final ChannelPool exclusiveChannels;
 
-  /** Opens the shared channels, which are never released to it. */
+  /** Opens the shared channels, which are released to it only after their close. */
   private final ChannelPool connector;
 
   private final Int2ObjectOpenHashMap<CompletableFuture<Channel>> sharedChannels =
       new Int2ObjectOpenHashMap<>();
 
-  /** Unless {@code slot} is {@link #ANY_SLOT}, it prefers the server's loop that leads it. */
+  /**
+   * Unless {@code slot} is {@link #ANY_SLOT}, shared connections prefer the server's loop that
+   * leads it. Exclusive ones take any loop, so that those which lead nothing share their system
+   * calls.
+   */
   RespChannels(
       EventLoop loop,
       Supplier<InetSocketAddress> addresses,
@@ -68,7 +70,7 @@ final class RespChannels {
 
   /** Gives {@code action} a connection of its own until its future completes. */
   <T> CompletableFuture<T> useConnection(Function<RespConnection, CompletableFuture<T>> action) {
-    return acquireChannel(exclusiveChannels, 1)
+    return awaitChannel(exclusiveChannels.acquire())
         .thenCompose(
             channel ->
                 CompletableFuture.completedFuture(channel.attr(CONNECTION).get())
@@ -84,36 +86,34 @@ final class RespChannels {
     if (shared == null
         || shared.isCompletedExceptionally()
         || (shared.isDone() && !shared.join().isActive())) {
-      shared = acquireChannel(connector, 1);
+      shared = openSharedChannel(1);
       sharedChannels.put(index, shared);
     }
     return shared.thenCompose(channel -> action.apply(channel.attr(CONNECTION).get()));
   }
 
   /** Replaces each new connection that has reached another loop than that of the slot. */
-  private CompletableFuture<Channel> acquireChannel(ChannelPool pool, int connectCount) {
-    return awaitChannel(pool.acquire())
-        .thenCompose(
-            channel -> {
-              boolean isNew = channel.attr(IS_ACCEPTED).getAndSet(true) == null;
-              if (!isNew || slot == ANY_SLOT || connectCount >= MAX_CONNECT_COUNT) {
-                return CompletableFuture.completedFuture(channel);
-              }
-              return channel
-                  .attr(CONNECTION)
-                  .get()
-                  .fetchRoutes()
-                  .handle((routes, error) -> error != null || routes.isLocal(slot))
-                  .thenCompose(
-                      isKept -> {
-                        if (isKept) {
-                          return CompletableFuture.completedFuture(channel);
-                        }
-                        var unused = channel.close();
-                        releaseChannel(pool, channel);
-                        return acquireChannel(pool, connectCount + 1);
-                      });
-            });
+  private CompletableFuture<Channel> openSharedChannel(int connectCount) {
+    CompletableFuture<Channel> opened = awaitChannel(connector.acquire());
+    if (slot == ANY_SLOT || connectCount >= MAX_CONNECT_COUNT) {
+      return opened;
+    }
+    return opened.thenCompose(
+        channel ->
+            channel
+                .attr(CONNECTION)
+                .get()
+                .fetchRoutes()
+                .handle((routes, error) -> error != null || routes.isLocal(slot))
+                .thenCompose(
+                    isKept -> {
+                      if (isKept) {
+                        return opened;
+                      }
+                      var unused = channel.close();
+                      releaseChannel(connector, channel);
+                      return openSharedChannel(connectCount + 1);
+                    }));
   }
 
   private static void releaseChannel(ChannelPool pool, Channel channel) {
