@@ -80,3 +80,13 @@ Letting a shared request that blocks others pass a head that blocks nobody was r
 No protocol can promise that such a chain ends without a victim. The holder may release the lock just after the chain's last edge has formed on another server. The lock's shard then cannot
 tell which of its two waiters the other one waits for. Delaying the handover only moves that moment. The chain is no deadlock while the holder runs, and
 from the handover on it is an ordinary cycle, which the same seeds break within 1,380 ms.
+
+## Less work for each queued lock
+
+The script had little margin on [a slow host](../measurements/ci-on-a-slow-host.md). In a profile of its first rounds, three visits of all queued locks took two fifths of the loops:
+
+| Share | Visit | Now |
+|---|---|---|
+| 18% | `inheritAge` searched a lock's queue once for each of up to 32 donors. | It walks a short queue once. |
+| 11% | The contention report built and sorted an entry for each of about 18,000 locks. | It selects the 16 longest queues by their counts. |
+| 10% | A probe built an edge for each waiter, also after it had exceeded its width. | It stops there, and builds one edge for each holder. |
