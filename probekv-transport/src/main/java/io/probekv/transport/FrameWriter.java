@@ -45,19 +45,17 @@ public final class FrameWriter {
     }
   }
 
-  /** Appends a frame without messages. */
-  public void appendEmptyFrame() {
-    endFrame();
+  /** Writes a frame without messages, ahead of those that are appended but not yet written. */
+  public void writeEmptyFrame() {
     channel
         .write(channel.alloc().ioBuffer(Integer.BYTES).writeInt(0))
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
   }
 
-  /** Sends a frame without messages, ahead of those that are appended but not yet written. */
+  /** Like {@link #writeEmptyFrame}, and sends it at once. */
   public void sendEmptyFrame() {
-    channel
-        .writeAndFlush(channel.alloc().ioBuffer(Integer.BYTES).writeInt(0))
-        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    writeEmptyFrame();
+    channel.flush();
   }
 
   private void writeFrame() {

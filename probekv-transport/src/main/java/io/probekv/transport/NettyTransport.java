@@ -144,8 +144,10 @@ final class NettyTransport extends SimpleChannelInboundHandler<WireReader> imple
   @Override
   public void writeUrgentRequest(long requestId, Request request) {
     FrameWriter frames = Objects.requireNonNull(writer);
-    frames.appendEmptyFrame();
+    frames.endFrame();
     encodeRequest(frames.beginMessage(), requestId, request);
+    // If the encoding had failed after this marker, it would mark other requests.
+    frames.writeEmptyFrame();
     frames.endFrame();
     flusher.recordUrgentRequest();
   }
