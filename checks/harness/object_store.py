@@ -18,7 +18,9 @@ ENVIRONMENT = {
     "AWS_REGION": "us-east-1",
     "AWS_EC2_METADATA_DISABLED": "true",
 }
-PORT_OPTIONS = [f"-{service}.port{suffix}" for suffix in ("", ".grpc") for service in ("s3", "filer", "master", "volume")]
+PORT_OPTIONS = [
+    f"-{service}.port{suffix}" for suffix in ("", ".grpc") for service in ("s3", "filer", "master", "volume")
+]
 
 
 def find_program() -> str:

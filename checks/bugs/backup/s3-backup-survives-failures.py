@@ -2,9 +2,13 @@
 
 """An encrypted continuous backup in S3 outlives its command, its coordinator and an outage of the object store.
 
-A restore then has exactly the acknowledged keys, and refuses an altered object before it writes. --control omits the faults.
+A restore then has exactly the acknowledged keys, and refuses an altered object before it writes.
+--control omits the faults.
 """
-import os, signal, tempfile
+
+import os
+import signal
+import tempfile
 
 from checks.harness.local_cluster import LocalCluster
 from checks.harness.object_store import BUCKET, ObjectStore
@@ -23,10 +27,18 @@ def check_promise():
     with ObjectStore(80) as store, tempfile.NamedTemporaryFile() as key_file:
         key_file.write(os.urandom(32).hex().encode())
         key_file.flush()
-        options = ("--server-option", f"s3-endpoint={store.endpoint}", "--server-option", f"backup-key-file={key_file.name}",
-                   "--server-option", "no-balancing=true")
-        with LocalCluster("--servers", 3, "--shards", 3, *options, heap_mb=384) as source, \
-                LocalCluster("--servers", 1, *options, heap_mb=384, port_offset=50) as target:
+        options = (
+            "--server-option",
+            f"s3-endpoint={store.endpoint}",
+            "--server-option",
+            f"backup-key-file={key_file.name}",
+            "--server-option",
+            "no-balancing=true",
+        )
+        with (
+            LocalCluster("--servers", 3, "--shards", 3, *options, heap_mb=384) as source,
+            LocalCluster("--servers", 1, *options, heap_mb=384, port_offset=50) as target,
+        ):
             write_keys(source.ports[0], KEYS, "first")
             store.wait_until_ready()
             command = source.start_continuous_backup(LOCATION)
@@ -56,8 +68,11 @@ def check_promise():
             values = connection.call_until_success("MGET", *KEYS)
             expected = [value for value in ("first", "second", "third") for _ in range(1000)]
             key_count = len(connection.scan_keys(""))
-            return (values != expected or key_count != len(KEYS) or b"account:" in contents,
-                    f"the target has {key_count} keys, of which {sum(map(str.__eq__, expected, map(str, values)))} are right")
+            correct_count = sum(map(str.__eq__, expected, map(str, values)))
+            return (
+                values != expected or key_count != len(KEYS) or b"account:" in contents,
+                f"the target has {key_count} keys, of which {correct_count} are correct",
+            )
 
 
 run_script(check_promise)

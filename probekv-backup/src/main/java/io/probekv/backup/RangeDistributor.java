@@ -35,7 +35,7 @@ final class RangeDistributor implements AutoCloseable {
   private static final long POLL_INTERVAL_MS = 100;
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final class Share {
+  private static final class Share {
     final ServerInfo server;
     final Set<Integer> rangeIndexes = new LinkedHashSet<>();
     @Nullable ServerConnection connection;

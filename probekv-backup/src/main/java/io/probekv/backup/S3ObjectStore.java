@@ -9,6 +9,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ final class S3ObjectStore implements ObjectStore {
     void onRetry(String message) throws IOException;
   }
 
-  private interface Request<T extends @Nullable Object> {
+  private interface Request<T> {
     T send() throws IOException;
   }
 
@@ -98,7 +99,8 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public byte @Nullable [] getObject(String name) throws IOException {
-    return sendWithRetries("read", name, () -> downloadObject(name));
+    return sendWithRetries("read", name, () -> Optional.ofNullable(downloadObject(name)))
+        .orElse(null);
   }
 
   private byte @Nullable [] downloadObject(String name) throws IOException {
@@ -148,8 +150,7 @@ final class S3ObjectStore implements ObjectStore {
                 .toList());
   }
 
-  private <T extends @Nullable Object> T sendWithRetries(
-      String verb, String name, Request<T> request) throws IOException {
+  private <T> T sendWithRetries(String verb, String name, Request<T> request) throws IOException {
     long deadlineNanos = System.nanoTime() + outageTimeout.toNanos();
     for (long delayMs = 50; ; delayMs = Math.min(MAX_RETRY_DELAY_MS, 2 * delayMs)) {
       try {
