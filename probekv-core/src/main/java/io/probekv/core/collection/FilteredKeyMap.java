@@ -65,4 +65,9 @@ public final class FilteredKeyMap<V> extends AbstractMap<Key, V> {
   public boolean mayContainHash(int hash) {
     return filter.mayContainHash(hash);
   }
+
+  /** See {@link HashFilter#prefetchHash}. */
+  public int prefetchHash(int hash) {
+    return filter.prefetchHash(hash);
+  }
 }

@@ -39,6 +39,11 @@ public final class HashFilter {
     return (getMask(hash) & ~words[getWordIndex(hash)]) == 0;
   }
 
+  /** Loads the word of {@code hash} into the CPU's cache, and returns a meaningless number. */
+  public int prefetchHash(int hash) {
+    return (int) words[getWordIndex(hash)];
+  }
+
   private int getWordIndex(int hash) {
     return HashCommon.mix(hash) & (words.length - 1);
   }

@@ -49,8 +49,8 @@ public final class TransactionMap<T extends TransactionMap.Node> extends Abstrac
   }
 
   /** Returns what is most likely the transaction {@code txnId}, for prefetching. */
-  public @Nullable T peekTransaction(TxnId txnId) {
-    return castNode(buckets[getBucketIndex(computeHash(txnId))]);
+  public @Nullable Node peekTransaction(TxnId txnId) {
+    return buckets[getBucketIndex(computeHash(txnId))];
   }
 
   /** No transaction with the same id may be present. */

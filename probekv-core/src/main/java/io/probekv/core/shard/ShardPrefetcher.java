@@ -9,6 +9,7 @@ import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.stripe.StripePlanner;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.WriteCursor;
@@ -99,12 +100,13 @@ final class ShardPrefetcher {
     return prepares.findUncachedCounters(state.getData());
   }
 
-  /** Loads where the lock table looks for a range of the batch's keys. */
+  /** Loads where the lock table and the stripe planner look for a range of the batch's keys. */
   private int prefetchLocks(ShardLeader leader, int startIndex, int endIndex) {
     LockTable<?> table = leader.getLocks().getTable();
+    StripePlanner planner = leader.getLocks().getStripes().getPlanner();
     int sum = 0;
     for (int i = startIndex; i < endIndex; i++) {
-      sum += table.prefetchKey(keys.getKeyHash(i));
+      sum += table.prefetchKey(keys.getKeyHash(i)) + planner.prefetchKey(keys.getKeyHash(i));
     }
     return sum;
   }
@@ -113,76 +115,91 @@ final class ShardPrefetcher {
     private final TransactionPrefetcher transactions;
     private final CommandPrefetcher prepares;
 
-    /** Each call's keys or writes, in the order in which {@link #keys} has them. */
+    // For each message: its shard's leader, its transaction, and its keys or writes.
+    private final @Nullable ShardLeader[] leaders;
+    private final TxnId[] txnIds;
     private final Object[] keyLists;
 
-    private int callCount;
+    /** Each message's first index in {@link #keys}, followed by the end of the last. */
+    private final int[] keyIndexes;
+
+    private int count;
     private @Nullable ShardLeader decidingLeader;
-    private int sum;
 
     MessageBatch(int maxCount) {
       transactions = new TransactionPrefetcher(maxCount);
       prepares = new CommandPrefetcher(maxCount);
+      leaders = new ShardLeader[maxCount];
+      txnIds = new TxnId[maxCount];
       keyLists = new Object[maxCount];
+      keyIndexes = new int[maxCount + 1];
     }
 
     void addMessage(Object message) {
-      int startIndex = keys.getKeyCount();
       if (message instanceof ShardMessage.Acquire acquire) {
-        keyLists[callCount++] = acquire.keys();
         keys.addKeys(acquire.keys());
-        addTransaction(acquire.shardId(), acquire.txnId(), startIndex);
+        endMessage(acquire.shardId(), acquire.txnId(), acquire.keys());
       } else if (message instanceof ShardMessage.Prepare prepare) {
-        keyLists[callCount++] = prepare.writes();
         keys.addWrites(prepare.writes());
-        addTransaction(prepare.shardId(), prepare.txnId(), startIndex);
+        endMessage(prepare.shardId(), prepare.txnId(), prepare.writes());
       } else if (message instanceof ShardMessage.Decide decide) {
-        Shard shard = addTransaction(decide.shardId(), decide.txnId(), startIndex);
+        Shard shard = endMessage(decide.shardId(), decide.txnId(), WriteList.EMPTY);
         if (shard != null) {
           decidingLeader = shard.getLeader();
           prepares.addOutcome(shard.getState(), decide.txnId());
         }
       } else if (message instanceof ShardMessage.ReadSnapshot read) {
-        keyLists[callCount++] = read.keys();
         keys.addKeys(read.keys());
+        endMessage(read.shardId(), read.txnId(), read.keys());
       }
     }
 
     int prefetchMessages() {
-      int requestedCount = keys.getKeyCount();
+      int sum = 0;
+      for (int start = 0, end = 0; start < count; start = end) {
+        ShardLeader leader = leaders[start];
+        while (end < count && leaders[end] == leader) {
+          end++;
+        }
+        if (leader != null) {
+          sum += prefetchLocks(leader, keyIndexes[start], keyIndexes[end]);
+          for (int i = start; i < end; i++) {
+            transactions.addTransaction(leader.getLocks(), txnIds[i]);
+          }
+        }
+      }
       sum += transactions.prefetchTransactions() + prepares.prefetchPrepares(keys);
       if (decidingLeader != null) {
         // A loop that leads many shards has too few decisions for any of them to gain.
-        sum += prefetchLocks(decidingLeader, requestedCount, keys.getKeyCount());
+        sum += prefetchLocks(decidingLeader, keyIndexes[count], keys.getKeyCount());
       }
       sum += keys.prefetchKeys();
-      prefetchFilter(requestedCount);
+      prefetchFilter();
       return sum;
     }
 
-    private @Nullable Shard addTransaction(int shardId, TxnId txnId, int firstKeyIndex) {
+    private @Nullable Shard endMessage(int shardId, TxnId txnId, Object keyList) {
       Shard shard = findShard.apply(shardId);
-      ShardLeader leader = shard == null ? null : shard.getLeader();
-      if (leader != null) {
-        transactions.addTransaction(leader.getLocks(), txnId);
-        sum += prefetchLocks(leader, firstKeyIndex, keys.getKeyCount());
-      }
+      leaders[count] = shard == null ? null : shard.getLeader();
+      txnIds[count] = txnId;
+      keyLists[count] = keyList;
+      keyIndexes[++count] = keys.getKeyCount();
       return shard;
     }
 
     /** The store's filter is asked about each requested key that is not cached. */
-    private void prefetchFilter(int requestedCount) {
-      List<byte[]> storeKeys = new ArrayList<>(callCount);
+    private void prefetchFilter() {
+      List<byte[]> storeKeys = new ArrayList<>(count);
       WriteCursor cursor = new WriteCursor();
-      for (int callIndex = 0, keyIndex = 0; callIndex < callCount; callIndex++) {
-        List<?> list = (List<?>) keyLists[callIndex];
-        for (int i = 0, size = list.size(); i < size && keyIndex < requestedCount; i++) {
-          if (keys.isAbsent(keyIndex++)) {
+      for (int i = 0; i < count; i++) {
+        for (int keyIndex = keyIndexes[i]; keyIndex < keyIndexes[i + 1]; keyIndex++) {
+          if (keys.isAbsent(keyIndex)) {
+            int offset = keyIndex - keyIndexes[i];
             storeKeys.add(
                 StoreKeys.encodeDataKey(
-                    list instanceof WriteList writes
-                        ? cursor.moveTo(writes, i)
-                        : (Key) list.get(i)));
+                    keyLists[i] instanceof WriteList writes
+                        ? cursor.moveTo(writes, offset)
+                        : (Key) ((List<?>) keyLists[i]).get(offset)));
           }
         }
       }

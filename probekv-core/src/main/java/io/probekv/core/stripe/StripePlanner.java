@@ -94,6 +94,13 @@ public final class StripePlanner {
     }
   }
 
+  /**
+   * Loads where a lookup of {@code keyHash} starts into the CPU's cache. The result is meaningless.
+   */
+  public int prefetchKey(int keyHash) {
+    return usageByKey.prefetchHash(keyHash);
+  }
+
   public void recordSnapshotRead(Key key) {
     CounterUsage usage = usageByKey.get(key);
     if (usage != null) {

@@ -23,7 +23,6 @@ public final class KeyPrefetcher {
   private final boolean[] isAbsent = new boolean[MAX_KEY_COUNT];
 
   private int keyCount;
-  private int prefetchedCount;
 
   KeyPrefetcher(HashIndex index, EntryRings rings) {
     this.index = index;
@@ -77,13 +76,13 @@ public final class KeyPrefetcher {
     for (int i = 0; i < addressCount; i++) {
       sum += rings.touchEntry(addresses[i]);
     }
-    prefetchedCount = keyCount;
+
     keyCount = 0;
     return sum;
   }
 
   /** Returns whether a key of the batch that has just ended is known not to be cached. */
   public boolean isAbsent(int keyIndex) {
-    return keyIndex < prefetchedCount && isAbsent[keyIndex];
+    return isAbsent[keyIndex];
   }
 }

@@ -1,5 +1,6 @@
 package io.probekv.core.shard.locking;
 
+import io.probekv.core.collection.TransactionMap;
 import io.probekv.core.lock.LockTable;
 import io.probekv.protocol.TxnId;
 
@@ -11,15 +12,17 @@ import io.probekv.protocol.TxnId;
  * collector barrier, whose fence ends the overlap of the misses.
  */
 public final class TransactionPrefetcher {
-  private final ShardTransaction[] transactions;
+  /** Storing into an array of a subclass would read each transaction's class. */
+  private final Object[] transactions;
+
   private int count;
 
   public TransactionPrefetcher(int maxCount) {
-    transactions = new ShardTransaction[maxCount];
+    transactions = new Object[maxCount];
   }
 
   public void addTransaction(LockService locks, TxnId txnId) {
-    ShardTransaction transaction = locks.getRegistry().peekTransaction(txnId);
+    TransactionMap.Node transaction = locks.getRegistry().peekTransaction(txnId);
     if (transaction != null) {
       transactions[count++] = transaction;
     }
@@ -29,7 +32,7 @@ public final class TransactionPrefetcher {
   public int prefetchTransactions() {
     int sum = 0;
     for (int i = 0; i < count; i++) {
-      ShardTransaction transaction = transactions[i];
+      ShardTransaction transaction = (ShardTransaction) transactions[i];
       sum +=
           (int)
               (transaction.getAge()
@@ -40,7 +43,8 @@ public final class TransactionPrefetcher {
     }
     for (int i = 0; i < count; i++) {
       // A prepared transaction only releases its locks.
-      sum += LockTable.prefetchHolds(transactions[i], transactions[i].prepare == null);
+      ShardTransaction transaction = (ShardTransaction) transactions[i];
+      sum += LockTable.prefetchHolds(transaction, transaction.prepare == null);
     }
     return sum;
   }

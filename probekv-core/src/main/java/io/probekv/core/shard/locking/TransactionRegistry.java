@@ -51,7 +51,7 @@ public final class TransactionRegistry {
   }
 
   /** Returns what is most likely the transaction {@code txnId}, for prefetching. */
-  @Nullable ShardTransaction peekTransaction(TxnId txnId) {
+  TransactionMap.@Nullable Node peekTransaction(TxnId txnId) {
     return transactions.peekTransaction(txnId);
   }
 
