@@ -2,8 +2,9 @@
 """Runs one benchmark of rising rates on 12 cores, and prints each step's latency and CPU by thread.
 
 Usage: rate-steps.py RATES VARIANT...
-RATES is a list of thousands, such as 120,140. A VARIANT holds bench options, and -D or -X options for all
-JVMs. Each call runs the next variant, so that a driver which repeats one command compares them.
+RATES is a list of thousands, such as 120,140. A VARIANT holds bench options, and -D or -X options
+for all JVMs. It may start with its own RATES, and --cpus=0-23 selects 24 cores. Each call runs the
+next variant, so that a driver which repeats one command compares them.
 """
 
 import collections
@@ -85,7 +86,9 @@ def main() -> None:
     steps += [f"{rate}:{STEP_SECONDS}" for rate in rates]
     print("##", *variant)
     with tempfile.TemporaryDirectory() as directory:
-        command = ["taskset", "-c", "16-31", "bin/probekv", "bench", "--cpus=0-11", "--heap-mb=2048"]
+        is_wide = "--cpus=0-23" in variant
+        command = ["taskset", "-c", "24-31" if is_wide else "16-31", "bin/probekv", "bench"]
+        command += ["--heap-mb=2048"] if is_wide else ["--heap-mb=2048", "--cpus=0-11"]
         command += [f"--dir={directory}/cluster", "--warmup-seconds=0", "--rate=" + ",".join(steps)]
         command += [option for option in variant if not option.startswith(("-D", "-X"))]
         java_options = " ".join(option for option in variant if option.startswith(("-D", "-X")))

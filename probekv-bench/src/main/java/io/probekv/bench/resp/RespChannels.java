@@ -19,6 +19,7 @@ import io.probekv.protocol.ErrorCode;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +33,10 @@ final class RespChannels {
 
   private static final int READ_TIMEOUT_SECONDS = 15;
 
-  /** The arrivals of one interval use the same shared connection, so that they form a batch. */
-  private static final long SHARING_INTERVAL_NANOS = 1_000_000;
+  /** While the shared connections are busy, the arrivals of this long start as one batch. */
+  private static final long BATCH_INTERVAL_NANOS = 2_000_000;
+
+  private static final int BUSY_TRANSACTION_COUNT = 8;
 
   /** A server passes new connections to its loops in turn, so about one in each turn fits. */
   private static final int MAX_CONNECT_COUNT = 32;
@@ -41,6 +44,7 @@ final class RespChannels {
   private static final AttributeKey<RespConnection> CONNECTION =
       AttributeKey.valueOf(RespChannels.class, "connection");
 
+  private final EventLoop loop;
   private final int slot;
   private final int sharedCount;
   private final ChannelPool exclusiveChannels;
@@ -50,6 +54,13 @@ final class RespChannels {
 
   private final Int2ObjectOpenHashMap<CompletableFuture<Channel>> sharedChannels =
       new Int2ObjectOpenHashMap<>();
+
+  /** Completes when the batch that is being collected starts. */
+  private @Nullable CompletableFuture<CompletableFuture<Channel>> nextBatch;
+
+  private long lastBatchNanos = System.nanoTime();
+  private int sharedIndex;
+  private int sharedTransactionCount;
 
   /**
    * Unless {@code slot} is {@link #ANY_SLOT}, shared connections prefer the server's loop that
@@ -62,6 +73,7 @@ final class RespChannels {
       int slot,
       int exclusiveCount,
       int sharedCount) {
+    this.loop = loop;
     this.slot = slot;
     this.sharedCount = sharedCount;
     exclusiveChannels = createChannelPool(loop, addresses, exclusiveCount);
@@ -81,15 +93,41 @@ final class RespChannels {
   /** Replies arrive in order, so a command that waits for a lock delays those of other users. */
   <T> CompletableFuture<T> useSharedConnection(
       Function<RespConnection, CompletableFuture<T>> action) {
-    int index = Math.floorMod(System.nanoTime() / SHARING_INTERVAL_NANOS, sharedCount);
-    CompletableFuture<Channel> shared = sharedChannels.get(index);
+    CompletableFuture<Channel> channel = joinBatch();
+    sharedTransactionCount++;
+    return channel
+        .thenCompose(shared -> action.apply(shared.attr(CONNECTION).get()))
+        .whenComplete((value, error) -> sharedTransactionCount--);
+  }
+
+  /** Returns the connection of the next batch, once that starts. */
+  private CompletableFuture<Channel> joinBatch() {
+    if (nextBatch == null) {
+      long delayNanos = lastBatchNanos + BATCH_INTERVAL_NANOS - System.nanoTime();
+      if (delayNanos <= 0 || sharedTransactionCount < BUSY_TRANSACTION_COUNT) {
+        return startBatch();
+      }
+      CompletableFuture<CompletableFuture<Channel>> batch = new CompletableFuture<>();
+      nextBatch = batch;
+      var unused =
+          loop.schedule(() -> batch.complete(startBatch()), delayNanos, TimeUnit.NANOSECONDS);
+    }
+    return nextBatch.thenCompose(channel -> channel);
+  }
+
+  /** Batches take the connections in turn, so that a read seldom waits behind earlier commits. */
+  private CompletableFuture<Channel> startBatch() {
+    nextBatch = null;
+    lastBatchNanos = System.nanoTime();
+    sharedIndex = (sharedIndex + 1) % sharedCount;
+    CompletableFuture<Channel> shared = sharedChannels.get(sharedIndex);
     if (shared == null
         || shared.isCompletedExceptionally()
         || (shared.isDone() && !shared.join().isActive())) {
       shared = openSharedChannel(1);
-      sharedChannels.put(index, shared);
+      sharedChannels.put(sharedIndex, shared);
     }
-    return shared.thenCompose(channel -> action.apply(channel.attr(CONNECTION).get()));
+    return shared;
   }
 
   /** Replaces each new connection that has reached another loop than that of the slot. */
