@@ -249,7 +249,11 @@ public final class ClientSession extends Session {
       ReplySink sink) {
     Transaction transaction = resolveTransaction(requestId, scan.handle(), scan.begin(), sink);
     if (transaction != null && admitScan(transaction, requestId, scan.prefix())) {
-      new ScanRead(transaction, requestId, scan, longScan)
+      // Every replica stores the old value of each write for each retained snapshot, which no pace
+      // limits. A resumption stays one, so that it fails instead of reading a newer snapshot.
+      boolean isOnlyPinned =
+          transaction.isBatch() && longScan != null && longScan.resumedTimestamp() == 0;
+      new ScanRead(transaction, requestId, scan, isOnlyPinned ? null : longScan)
           .start(RequestChecks.checkScan(transaction, scan));
     }
   }

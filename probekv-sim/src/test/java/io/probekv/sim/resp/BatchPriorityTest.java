@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.core.auth.Grant;
 import io.probekv.core.auth.KeyPatterns;
 import io.probekv.core.auth.Role;
+import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.sim.Envelope;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -58,6 +62,22 @@ class BatchPriorityTest {
     assertThat(holder.runCommand("TXN.BEGIN TIMEOUT 100 GETFORUPDATE balance"))
         .startsWith("-TXN_TIMEOUT");
     assertThat(resp.simulator.getNowMs() - startMs).isLessThan(160);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyAnotherUsersScanIsRetained(boolean isBatch) {
+    List<Envelope> retentions = new ArrayList<>();
+    resp.cluster
+        .getNetwork()
+        .addFilter(
+            sent ->
+                !(sent.message() instanceof ShardMessage.RetainSnapshot) || retentions.add(sent));
+    SimRespCluster.Client client = isBatch ? resp.connect(1, 0, BATCH) : payer;
+
+    assertThat(client.runCommand("TXN.SCAN " + client.beginTransaction("READONLY") + " key 0"))
+        .startsWith("[01");
+    assertThat(retentions.isEmpty()).isEqualTo(isBatch);
   }
 
   private static String createLoad(int index) {

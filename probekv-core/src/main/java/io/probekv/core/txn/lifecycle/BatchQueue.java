@@ -30,8 +30,9 @@ final class BatchQueue {
   private static final long BASE_COST_MICROS = 20;
   private static final long BYTES_PER_MICROSECOND = 50;
 
-  // A page costs its duration, because only its shard knows how many keys it has passed. One that
-  // takes longer than this waits for something, and the next one may start.
+  // A page costs a part of its duration, because only its shard knows how many keys it has passed.
+  // The rest is spent in queues and on the network. A longer page waits for something else.
+  private static final long PAGE_DURATION_PER_COST = 3;
   private static final long MAX_PAGE_MICROS = 30_000;
 
   private static final long MAX_PAUSE_MICROS = 1_000_000;
@@ -109,7 +110,9 @@ final class BatchQueue {
       runningPage = null;
       long durationMicros = Math.min(loop.getMonotonicMicros() - pageStartMicros, MAX_PAGE_MICROS);
       scans.nextStartMicros =
-          pageStartMicros + computePauseMicros(Math.max(BASE_COST_MICROS, durationMicros));
+          pageStartMicros
+              + computePauseMicros(
+                  Math.max(BASE_COST_MICROS, durationMicros / PAGE_DURATION_PER_COST));
     }
   }
 
@@ -173,7 +176,10 @@ final class BatchQueue {
       if (lane.equals(scans)) {
         runningPage = request;
         pageStartMicros = loop.getMonotonicMicros();
-        lane.nextStartMicros = pageStartMicros + computePauseMicros(MAX_PAGE_MICROS);
+        lane.nextStartMicros =
+            pageStartMicros
+                + Math.max(
+                    MAX_PAGE_MICROS, computePauseMicros(MAX_PAGE_MICROS / PAGE_DURATION_PER_COST));
       } else {
         chargeRequest(request);
       }

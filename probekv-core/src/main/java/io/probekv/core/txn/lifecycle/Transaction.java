@@ -357,7 +357,7 @@ public final class Transaction extends TrackedTransaction {
     }
   }
 
-  boolean isBatch() {
+  public boolean isBatch() {
     return session.getOrigin().isBatch();
   }
 
