@@ -44,9 +44,7 @@ def subtract_threads(after: Threads, before: Threads) -> list[Times]:
 
 
 def count_segments() -> int:
-    names, values = (
-        line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in line
-    )
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in line)
     return int(values[names.index("OutSegs")])
 
 
@@ -113,9 +111,7 @@ def main() -> None:
             if second == 0 and 0 <= step_index <= len(rates):
                 search = ["pgrep", "-f", f"data-dir={directory}/"]
                 pids = subprocess.run(search, capture_output=True, text=True, check=False).stdout
-                samples.append(
-                    (read_threads(pids.split()), read_threads([str(bench.pid)]), count_segments())
-                )
+                samples.append((read_threads(pids.split()), read_threads([str(bench.pid)]), count_segments()))
                 if step_index > 0:
                     before, after = samples[-2:]
                     servers = subtract_threads(after[0], before[0])
