@@ -45,7 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A primary and a standby of three server processes each, with different authorities. */
 @Timeout(300)
 final class StandbyProcessTest {
-  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Pattern PRINTED_TIMESTAMP = Pattern.compile("up to timestamp (\\d+)");
 
   /** The commit timestamp of each acknowledged payment of {@link #sendPayments}, by its key. */
