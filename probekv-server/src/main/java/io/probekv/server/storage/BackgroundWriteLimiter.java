@@ -1,6 +1,7 @@
 package io.probekv.server.storage;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import org.rocksdb.Env;
 import org.rocksdb.RateLimiter;
@@ -26,8 +27,10 @@ final class BackgroundWriteLimiter {
   /** This share of the limit remains while the disk is congested. */
   private static final double MIN_SHARE = 1.0 / 16;
 
-  /** Deletions keep up with all writes, of which sorted runs do not pass this limiter. */
-  private static final int DELETION_FACTOR = 3;
+  /** Each second deletes this fraction of the obsolete files, or the minimum rate. */
+  private static final double DELETED_FRACTION_PER_SECOND = 1.0 / 30;
+
+  private static final Duration TRASH_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   /** A file system may discard the blocks of one truncation while all other requests wait. */
   private static final long DELETION_STEP_BYTES = 4 << 20;
@@ -42,13 +45,15 @@ final class BackgroundWriteLimiter {
   private final RateLimiter limiter;
   private final SstFileManager fileManager;
   private final DiskCongestion congestion = new DiskCongestion();
-  private final LongAdder inputBytes = new LongAdder();
+  private final WriteRate input = new WriteRate();
+  private final WriteRate dataInput = new WriteRate();
   private long updatedAtNanos = System.nanoTime();
   private long busyAtNanos = updatedAtNanos;
-  private double inputBytesPerSecond;
-  private double bytesPerSecond = MIN_BYTES_PER_SECOND;
-  private double allowedShare = 1;
-  private double minShare = 1;
+  private long nextTrashCheckNanos = updatedAtNanos;
+  private long trashBytes;
+  private double flushBytesPerSecond = MIN_BYTES_PER_SECOND;
+  private double mergeBytesPerSecond = MIN_BYTES_PER_SECOND;
+  private boolean isYielding;
   private int pacedFlushCount;
   private int urgentFlushCount;
 
@@ -64,11 +69,7 @@ final class BackgroundWriteLimiter {
   static SstFileManager createFileManager() {
     try {
       return new SstFileManager(
-          Env.getDefault(),
-          null,
-          DELETION_FACTOR * MIN_BYTES_PER_SECOND,
-          MAX_TRASH_RATIO,
-          DELETION_STEP_BYTES);
+          Env.getDefault(), null, MIN_BYTES_PER_SECOND, MAX_TRASH_RATIO, DELETION_STEP_BYTES);
     } catch (RocksDBException e) {
       throw RocksDatabase.convertError(e);
     }
@@ -76,39 +77,60 @@ final class BackgroundWriteLimiter {
 
   /** Without sorted runs, writes need RocksDB's own flushes, which a lower limit would stall. */
   synchronized void enableYielding() {
-    minShare = MIN_SHARE;
+    isYielding = true;
   }
 
   DiskCongestion getCongestion() {
     return congestion;
   }
 
-  void recordWrite(long byteCount) {
-    inputBytes.add(byteCount);
+  /** {@code dataBytes} are the part of {@code totalBytes} in users' keys, which merges rewrite. */
+  void recordWrite(long totalBytes, long dataBytes) {
+    input.addBytes(totalBytes);
+    dataInput.addBytes(dataBytes);
   }
 
   /**
    * @param urgency 0 while compaction keeps up, and 1 or more once it is far behind
-   * @param isSpaceNeeded whether files must be deleted at once
+   * @param maxTrashBytes from this size of obsolete files on, they are deleted at once
    */
-  synchronized void updateLimit(double urgency, boolean isSpaceNeeded) {
+  synchronized void updateLimit(double urgency, long maxTrashBytes) {
     long nowNanos = System.nanoTime();
-    double decay = Math.exp((updatedAtNanos - nowNanos) / 1e9 / AVERAGING_SECONDS);
+    double inputRate = input.updateRate(nowNanos - updatedAtNanos);
+    double dataRate = dataInput.updateRate(nowNanos - updatedAtNanos);
     updatedAtNanos = nowNanos;
-    inputBytesPerSecond =
-        decay * inputBytesPerSecond + inputBytes.sumThenReset() / AVERAGING_SECONDS;
-    if (inputBytesPerSecond > MAX_QUIET_BYTES_PER_SECOND) {
+    if (inputRate > MAX_QUIET_BYTES_PER_SECOND) {
       busyAtNanos = nowNanos;
     }
-    bytesPerSecond =
-        Math.max(MIN_BYTES_PER_SECOND, INPUT_FACTOR * inputBytesPerSecond)
-            * (1 + urgency * (URGENT_FACTOR - 1));
-    allowedShare =
-        Math.max(
-            Math.max(minShare, Math.min(1, urgency)), congestion.computeAllowedShare(nowNanos));
-    fileManager.setDeleteRateBytesPerSecond(
-        isSpaceNeeded ? 0 : (long) (DELETION_FACTOR * bytesPerSecond * Math.sqrt(allowedShare)));
+    double share =
+        isYielding
+            ? Math.max(
+                Math.max(MIN_SHARE, Math.min(1, urgency)), congestion.computeAllowedShare(nowNanos))
+            : 1;
+    flushBytesPerSecond = computeLimit(inputRate, urgency);
+    mergeBytesPerSecond =
+        isYielding ? share * computeLimit(dataRate, urgency) : flushBytesPerSecond;
     applyLimit();
+
+    if (nowNanos - nextTrashCheckNanos >= 0) {
+      nextTrashCheckNanos = nowNanos + TRASH_CHECK_INTERVAL.toNanos();
+      trashBytes = sumTrashBytes();
+    }
+    double deletionRate = Math.max(MIN_BYTES_PER_SECOND, DELETED_FRACTION_PER_SECOND * trashBytes);
+    fileManager.setDeleteRateBytesPerSecond(
+        trashBytes >= maxTrashBytes ? 0 : (long) (share * deletionRate));
+  }
+
+  private static double computeLimit(double inputRate, double urgency) {
+    return Math.max(MIN_BYTES_PER_SECOND, INPUT_FACTOR * inputRate)
+        * (1 + urgency * (URGENT_FACTOR - 1));
+  }
+
+  private long sumTrashBytes() {
+    return fileManager.getTrackedFiles().entrySet().stream()
+        .filter(file -> file.getKey().endsWith(".trash"))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
   }
 
   /** Returns whether the store has had few writes for minutes. */
@@ -135,6 +157,23 @@ final class BackgroundWriteLimiter {
     limiter.setBytesPerSecond(
         urgentFlushCount > 0
             ? UNLIMITED_BYTES_PER_SECOND
-            : (long) (bytesPerSecond * (pacedFlushCount > 0 ? 1 : allowedShare)));
+            : (long) (pacedFlushCount > 0 ? flushBytesPerSecond : mergeBytesPerSecond));
+  }
+
+  /** A moving average of bytes a second. Any thread may add bytes. */
+  private static final class WriteRate {
+    private final LongAdder addedBytes = new LongAdder();
+    private double bytesPerSecond;
+
+    void addBytes(long byteCount) {
+      addedBytes.add(byteCount);
+    }
+
+    double updateRate(long elapsedNanos) {
+      bytesPerSecond =
+          Math.exp(-elapsedNanos / 1e9 / AVERAGING_SECONDS) * bytesPerSecond
+              + addedBytes.sumThenReset() / AVERAGING_SECONDS;
+      return bytesPerSecond;
+    }
   }
 }

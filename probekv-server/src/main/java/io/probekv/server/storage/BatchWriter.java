@@ -57,7 +57,7 @@ final class BatchWriter {
         writer -> {
           ObservingWriter observer = new ObservingWriter(writer);
           batch.writeTo(observer);
-          database.getLimiter().recordWrite(observer.writtenBytes);
+          database.getLimiter().recordWrite(observer.writtenBytes, observer.dataBytes);
         };
     WriteBatch encoded = encoder.encodeBatch(writer -> expandBatch(observedBatch, writer));
     filterAdder.flushKeys();
@@ -99,6 +99,7 @@ final class BatchWriter {
 
   private final class ObservingWriter implements StoreWriter {
     long writtenBytes;
+    long dataBytes;
     private final StoreWriter target;
 
     ObservingWriter(StoreWriter target) {
@@ -110,6 +111,7 @@ final class BatchWriter {
         byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
       if (key[keyOffset] != StoreKeys.METADATA_PREFIX) {
         filterAdder.addKey(key, keyOffset, keyLength, valueLength);
+        dataBytes += keyLength + valueLength;
       }
       writtenBytes += keyLength + valueLength;
       target.put(key, keyOffset, keyLength, value, valueOffset, valueLength);

@@ -38,7 +38,7 @@ final class BufferDrainer {
 
   // A run pauses below this share of the disk, until the buffer or its age reaches these limits.
   private static final double MIN_ALLOWED_SHARE = 0.05;
-  private static final double MAX_DEFERRED_SHARE = 0.7;
+  private static final double MAX_DEFERRED_SHARE = 0.6;
   private static final Duration MAX_DEFERRED_AGE = Duration.ofSeconds(15);
   private static final Duration PAUSE_STEP = Duration.ofMillis(10);
 

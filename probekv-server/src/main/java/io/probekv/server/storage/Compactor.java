@@ -36,7 +36,7 @@ final class Compactor implements AutoCloseable {
   private static final int EXPECTED_RUN_COUNT = 24;
 
   /** A store that skips tiers is merged whole at a random number of runs, from this one on. */
-  private static final int MIN_UNTIERED_RUN_LIMIT = 18;
+  private static final int MIN_UNTIERED_RUN_LIMIT = 15;
 
   /** From this many runs on, merges no longer yield their CPU. */
   private static final int URGENT_RUN_COUNT = 40;
@@ -134,10 +134,11 @@ final class Compactor implements AutoCloseable {
     double urgency =
         Math.max(
             0, (runCount - EXPECTED_RUN_COUNT) / (double) (URGENT_RUN_COUNT - EXPECTED_RUN_COUNT));
+    // A few runs too many are normal while a merge of all runs is in progress.
     database
         .getLimiter()
         .updateLimit(
-            urgency, diskSpace.isLow() || diskSpace.getFreeBytes() < SortedRun.sumSizes(runs) / 2);
+            urgency * Math.min(1, urgency), diskSpace.isLow() ? 0 : planner.freeDiskBytes() / 4);
     if (System.nanoTime() - nextMergeNanos >= 0) {
       long oldestSequence = database.readOldestSnapshotSequence();
       long garbageBytes = estimateGarbageBytes(runs, oldestSequence);

@@ -55,6 +55,7 @@ final class RocksOptions implements AutoCloseable {
         .setBytesPerSync(WRITEBACK_BYTES)
         .setStrictBytesPerSync(true)
         .setWritableFileMaxBufferSize(WRITEBACK_BYTES)
+        .setCompactionReadaheadSize(WRITEBACK_BYTES)
         .setAvoidUnnecessaryBlockingIO(true)
         .setMaxLogFileSize(8 << 20)
         .setKeepLogFileNum(3);
