@@ -65,3 +65,7 @@ A server's six loops use 2.2 of its eight cores, its tunnel 1.2, and its virtual
 
 - **The simulator's fitted delay,** which grows with the messages. The median hardly depends on the payments: it is 23 to 28 ms from 40,000 to 150,000 a second at equal steal time. The prediction of 42 ms was too high.
 - **That the loops or the generators queue.** Neither does.
+
+## Second question
+
+Group transfers now end the packet gap, and a loop needs less time for a payment. Do the same twelve machines then hold 150,000 a second for five minutes within the SLO? And what does a zone cut cost at that rate?
