@@ -90,3 +90,5 @@ The script had little margin on [a slow host](../measurements/ci-on-a-slow-host.
 | 18% | `inheritAge` searched a lock's queue once for each of up to 32 donors. | It walks a short queue once. |
 | 11% | The contention report built and sorted an entry for each of about 18,000 locks. | It selects the 16 longest queues by their counts. |
 | 10% | A probe built an edge for each waiter, also after it had exceeded its width. | It stops there, and builds one edge for each holder. |
+
+The script's slowest payment took 0.7 s in one run before, with the profiler attached, and 0.2 s in one run after. Neither ran on a host as slow as the one on which it failed.

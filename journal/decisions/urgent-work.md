@@ -80,3 +80,27 @@ The first figure of the third row is the overload's first phase. The last row is
 ## Not built
 
 The depth limit in three hops, retries that lock their known keys at once, and slices of the client's own turns. Applying an entry and the ticks are not interrupted: with polls, the time between two was still 0.35 ms.
+
+## The kept combination has not been timed
+
+Polls after 1 ms with urgent votes lie between the rows above, and have not run on the idle machine. Neither has the closed loop without polls, so **the cost to a saturated server is unknown**, and below a tenth only by inference.
+`trace/sweep` in the patch runs both; it applies to `5b9e196d`, and is a later version of the script that gave the figures above.
+
+## Other scenarios, against `d019e2ef`
+
+`d019e2ef` and `d2ccd9a9` alternated on three busy, shared vCPUs and one for the generator, without the optimizing compiler, for 6 s after 3 s of warm-up. The second includes all other changes since. Every audit passed.
+The spread is as large as most differences. [contention-scenarios.sh](../measurements/contention-scenarios.sh) is the same comparison for 32 idle CPUs, with the RESP mix of large and small transactions, and has not run.
+
+| Scenario, payments/s | Figure | `d019e2ef` | `d2ccd9a9` |
+|---|---|---|---|
+| `payments`, 1,000 | p50, ms | 6.6, 12.7, 7.5 | 5.9, 7.6, 3.0 |
+| | p99, ms | 23, 64, 30 | 27, 39, 10 |
+| `thrash`, 1,000 | p99, ms | 455, 706 (390 failed), 212 | 230, 287, 244 |
+| `hot-key`, 1,000 | Handovers | 427, 960, 552 | 790, 1,735, 828 |
+| | Payments' p50, ms | 15.0, 6.5, 12.1 | 10.0, 4.2, 9.0 |
+| | **Payments' p99, ms** | 65, 35, 43 | **86, 69, 122** |
+| `upgrade-storm`, 500 | Its commits | 696, 2,877, 1,057 | 1,601, 2,332, 1,370 |
+| | Payments' p99, ms | 106, 21, 55 | 82, 45, 45 |
+| `cycles`, 1,000; two runs | A cycle's p50 and p99, ms | 22, 74; 8, 38 | 10, 73; 5, 26 |
+
+The payments' p99 beside a hot key was worse in all three runs. The key's further handovers use more of the scarce CPU, but that was not isolated.
