@@ -9,6 +9,7 @@ import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.transport.ClientThreads;
 import io.probekv.transport.RequestFailedException;
 import io.probekv.transport.ServerConnection;
 import java.time.Duration;
@@ -23,8 +24,9 @@ import java.util.concurrent.atomic.AtomicReference;
 final class AdminClient {
   /**
    * At one new connection a second, each outlives the server's 10 s timeout and receives its error.
+   * One that is still unanswered is closed, which does not end the call.
    */
-  private static final int MAX_OPEN_CONNECTIONS = 12;
+  static final int MAX_OPEN_CONNECTIONS = 12;
 
   private final ArrayDeque<String> addresses;
   private final ClientOptions options;
@@ -90,7 +92,7 @@ final class AdminClient {
                       if (received instanceof Reply.Failure failure
                           && failure.code() != ErrorCode.ERR) {
                         lastError.set(failure.message());
-                      } else {
+                      } else if (!received.equals(ClientThreads.CLIENT_CLOSED)) {
                         finalReplies.add(received);
                       }
                     });
