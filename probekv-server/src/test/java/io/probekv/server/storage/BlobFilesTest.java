@@ -76,6 +76,24 @@ class BlobFilesTest {
     }
   }
 
+  @Test
+  void startDeletesObsoleteFilesThatAStopLeftBehind() throws Exception {
+    try (StorageFixture fixture = new StorageFixture(root.resolve("data"), root)) {
+      writeFirstBlobFile(fixture);
+    }
+    Path trash = root.resolve("data/state/store/000001.blob.trash");
+    Files.write(trash, new byte[9 << 20]);
+
+    try (StorageFixture fixture = new StorageFixture(root.resolve("data"), root)) {
+      assertThat(fixture.storage.wasDamaged()).isFalse();
+      long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+      while (Files.exists(trash)) {
+        assertThat(System.nanoTime() - deadlineNanos).as("timeout").isNegative();
+        Thread.sleep(10);
+      }
+    }
+  }
+
   /** Another thread enables blob files. */
   private void writeFirstBlobFile(StorageFixture fixture) throws Exception {
     for (int attempt = 0; listBlobFiles().isEmpty(); attempt++) {
