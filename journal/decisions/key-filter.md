@@ -19,6 +19,9 @@ servers during a load of 60 million keys. After a restart with 15 million keys t
 
 A lookup is now a miss in the TLB as well, since direct memory has no huge pages: 0.7 µs a payment at the leader. It could be prefetched if the position came from `Key.hashCode`.
 
+A rebuild later got a second copy after all, of one section: a section that passes every key sends 1/64 of the payments to RocksDB, once for each expiry partition. That gain was not timed.
+The loops now prefetch the filter's blocks with the cache's entries.
+
 Wrong guess: a section could be rebuilt whenever its estimate of live keys is low. The estimate ignores buffered keys, so a rebuild also needs four times the keys of the last scan.
 The first test deleted keys and added none, and failed whenever an early rebuild had seen a quarter of them.
 
