@@ -34,7 +34,8 @@ The three replicas share it, so no quorum hides such a phase. Four habits of the
 3. **The log's thread made further syncs in series:** five for a new segment, one for a deleted one, and two for `synced-sequence` every 0.7 s. That is why the table's middle columns exceed the syncs.
 4. **Production rewrote a record three times in its 80 s:** in a merge of neighbours, a dividing merge and a full merge.
 
-The original four stalls were not traced, so that they had this cause is an inference.
+The original four stalls were not traced, so that they had this cause is an inference. This first trace also wrote its own lines to the slow disk, which can have raised p99,
+but lies outside the timed syncs.
 
 ## The rule: background work goes in bounded steps, and yields to the log
 
