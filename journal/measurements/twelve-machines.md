@@ -69,3 +69,24 @@ A server's six loops use 2.2 of its eight cores, its tunnel 1.2, and its virtual
 ## Second question
 
 Group transfers now end the packet gap, and a loop needs less time for a payment. Do the same twelve machines then hold 150,000 a second for five minutes within the SLO? And what does a zone cut cost at that rate?
+
+### They do not, and on these hosts nothing could
+
+The servers were `5fd44ab8`, on new machines. Their hosts withheld 11 to 27% of the mean server's time, and up to 68% of one's. **The floor's own p99 was over 50 ms in most intervals.** Every audit passed.
+
+| Run, at 150,000/s | Committed/s | p50, p99 of the whole step, ms | Failed | Floor: p50, p99 of its intervals | CPU a payment, µs |
+|---|---|---|---|---|---|
+| 6: defaults, one client thread, 50 s | 149,879 | 23, 127 | 4,066 | 12 to 15, 61 to 69 | 191 |
+| 7: `--loops 3 --max-packet-rate 7000`, 4 million accounts, 40 s | 148,568 | 24, 433 | 26,160 | 13 to 15, 49 to 70 | 156 |
+| 8: defaults, two client threads, minute 1 | 150,002 | 23, 165 | 1,257 | 13 to 17, 47 to 75 | 195 |
+| Minute 2 | 148,690 | 27, 444 | 69,055 | 17 to 22, 66 to 115 | 194 |
+| Minute 3 | 144,394 | 34, 680 | 330,769 | 19 to 29, 79 to 128 | 224 |
+| Minute 4 | 140,940 | 42, 886 | 551,301 | 20 to 36, 86 to 214 | 235 |
+| Minute 5 | 141,999 | 33, 722 | 480,101 | 18 to 24, 78 to 122 | 225 |
+| Then 110 s, with a zone cut off for 60 s | 137,459 | 41, 960 | 1,405,162 | 12 to 37, 34 to 186 | 202 |
+
+The generator was flagged as a limit in run 6 and in minute 2. Group transfers had a median of 39 ms in run 6, against 45 to 51 before they ended the gap. The hosts differed, so that is weak evidence.
+
+**Run 8 found a collapse that outlasts its cause.** After a stall in its second 105, group transfers formed a convoy, and 70% of the whole run's failed. From second 190 on, about 4,800 attempts a second ended in `LOCK_TIMEOUT`, also while checkouts were healthy.
+Open group transfers were 13 to 38 s old, and each blocked about 110 others. Separately, settlements held the two top merchants for seconds, with queues of up to 2,194, and 3.7% of the checkouts failed.
+The zone was cut during that collapse, so the run says nothing about a zone's loss, except that all 61 million payments were applied exactly once.
