@@ -68,6 +68,8 @@ The first minute's miss was the host's. The other two were not:
 The steps were bounded, but their rates were too high. The merges' limit counted the feed's bytes, which they never rewrite. Runs that arrived during a full merge made it urgent,
 which raised its rate and ended its yielding. Deletions had nine times the rate of the writes. `f1555e68` counts only users' keys, squares the urgency, and deletes a thirtieth of the backlog a second.
 
+Replicas drop a partition in the same second, so all three also began a full merge in the same second. Its threshold is now a random 40 to 50% of garbage, instead of 50%. That was not timed by itself.
+
 In the same VM `payments` at 160,000/s committed only 129,000 to 148,000/s. The vCPUs waited 413 s, so that run measured the host.
 
 ## Costs

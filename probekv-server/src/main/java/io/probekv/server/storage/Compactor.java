@@ -27,6 +27,10 @@ final class Compactor implements AutoCloseable {
   private static final double MIN_GROWTH_FACTOR = 6;
   private static final double MAX_GROWTH_FACTOR = 9;
 
+  // For the same reason, a random fraction of garbage starts a merge of all runs.
+  private static final double MIN_GARBAGE_FRACTION = 0.4;
+  private static final double MAX_GARBAGE_FRACTION = 0.5;
+
   /** With few writes, rewriting costs little, and fewer runs make reads faster. */
   private static final double QUIET_GROWTH_FACTOR = 3;
 
@@ -75,6 +79,7 @@ final class Compactor implements AutoCloseable {
   private long removedGarbageBytes;
   private double growthFactor = drawGrowthFactor();
   private int untieredRunLimit = drawUntieredRunLimit();
+  private double garbageFraction = drawGarbageFraction();
   private Duration retryDelay = MIN_RETRY_DELAY;
   private long nextMergeNanos = System.nanoTime();
   private long nextFullMergeNanos = System.nanoTime();
@@ -191,13 +196,17 @@ final class Compactor implements AutoCloseable {
     // Garbage may take as much space as the live data, but only if the disk has it to spare.
     long thresholdBytes =
         Math.min(
-            totalBytes / (database.getLimiter().isQuiet() ? 5 : 2), planner.freeDiskBytes() / 2);
+            database.getLimiter().isQuiet()
+                ? totalBytes / 5
+                : (long) (garbageFraction * totalBytes),
+            planner.freeDiskBytes() / 2);
     if ((hasTooManyRuns
             || garbageBytes
                 >= Math.max(MIN_GARBAGE_BYTES, Math.max(totalBytes / 10, thresholdBytes)))
         && System.nanoTime() - nextFullMergeNanos >= 0) {
       nextFullMergeNanos = System.nanoTime() + MIN_FULL_MERGE_INTERVAL.toNanos();
       untieredRunLimit = drawUntieredRunLimit();
+      garbageFraction = drawGarbageFraction();
       long reportedBytes = reportedGarbageBytes.get();
       startFullMerge(
           planner,
@@ -298,6 +307,10 @@ final class Compactor implements AutoCloseable {
     removedGarbageBytes = Math.min(reportedGarbageBytes.get(), removedGarbageBytes + droppedBytes);
     job.merge().completeStep(step);
     startNextStep(job);
+  }
+
+  private static double drawGarbageFraction() {
+    return ThreadLocalRandom.current().nextDouble(MIN_GARBAGE_FRACTION, MAX_GARBAGE_FRACTION);
   }
 
   private static int drawUntieredRunLimit() {
