@@ -5,6 +5,8 @@ import java.util.AbstractCollection;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,6 +119,11 @@ public final class TransactionMap<T extends TransactionMap.Node> extends Abstrac
         return transaction;
       }
     };
+  }
+
+  @Override
+  public Spliterator<T> spliterator() {
+    return Spliterators.spliterator(this, Spliterator.ORDERED);
   }
 
   /** Makes {@code newer} follow {@code older}. Null stands for the list's ends. */
