@@ -1,5 +1,7 @@
 # Flat locks cut a shard leader's allocation by two thirds, and its CPU much less
 
+Locks and holds have since [become objects again](staged-prefetching.md), which are 6% faster once a batch is prefetched.
+
 ## Problem
 
 A shard's leader took 15.8 µs of a saturated payment, and no method took over a tenth of that. The goal was a third of the time, and
