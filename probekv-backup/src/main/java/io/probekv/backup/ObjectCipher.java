@@ -1,10 +1,14 @@
 package io.probekv.backup;
 
-import com.google.crypto.tink.Aead;
-import com.google.crypto.tink.subtle.AesGcmJce;
+import com.google.crypto.tink.StreamingAead;
+import com.google.crypto.tink.subtle.AesGcmHkdfStreaming;
 import com.google.crypto.tink.subtle.Hkdf;
 import io.probekv.server.backup.ObjectStoreOptions;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -24,10 +28,13 @@ public final class ObjectCipher {
   private static final int HEADER_BYTES = SIGNATURE.length + Long.BYTES;
   private static final int KEY_BYTES = 32;
 
-  private final @Nullable Aead aead;
+  /** JDK 17 uses the CPU's AES instructions only after thousands of calls, so calls are small. */
+  private static final int SEGMENT_BYTES = 4096;
+
+  private final @Nullable StreamingAead aead;
   private final long keyId;
 
-  private ObjectCipher(@Nullable Aead aead, long keyId) {
+  private ObjectCipher(@Nullable StreamingAead aead, long keyId) {
     this.aead = aead;
     this.keyId = keyId;
   }
@@ -40,7 +47,8 @@ public final class ObjectCipher {
     byte[] secret = ObjectStoreOptions.readSecret(keyFile);
     try {
       return new ObjectCipher(
-          new AesGcmJce(deriveKey(secret, "encryption")),
+          new AesGcmHkdfStreaming(
+              deriveKey(secret, "encryption"), "HmacSha256", KEY_BYTES, SEGMENT_BYTES, 0),
           ByteBuffer.wrap(deriveKey(secret, "id")).getLong() | 1);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(
@@ -60,14 +68,24 @@ public final class ObjectCipher {
 
   byte[] sealObject(String name, byte[] contents) {
     try {
-      byte[] body =
-          aead == null ? contents : aead.encrypt(contents, name.getBytes(StandardCharsets.UTF_8));
+      byte[] body = aead == null ? contents : encryptContents(aead, name, contents);
       ByteBuffer object = ByteBuffer.allocate(HEADER_BYTES + body.length + Integer.BYTES);
       object.put(SIGNATURE).putLong(keyId).put(body);
       return object.putInt(computeChecksum(name, object.array())).array();
-    } catch (GeneralSecurityException e) {
+    } catch (GeneralSecurityException | IOException e) {
       throw new IllegalStateException("cannot encrypt " + name, e);
     }
+  }
+
+  private static byte[] encryptContents(StreamingAead aead, String name, byte[] contents)
+      throws GeneralSecurityException, IOException {
+    ByteArrayOutputStream body =
+        new ByteArrayOutputStream(contents.length + contents.length / 128 + 64);
+    try (OutputStream output =
+        aead.newEncryptingStream(body, name.getBytes(StandardCharsets.UTF_8))) {
+      output.write(contents);
+    }
+    return body.toByteArray();
   }
 
   /** Returns the contents of {@code object}. Errors name it as {@code url}. */
@@ -85,10 +103,15 @@ public final class ObjectCipher {
     if (objectKeyId != keyId) {
       throw new IOException(url + " " + describeKeyMismatch(objectKeyId));
     }
-    byte[] body = Arrays.copyOfRange(object, HEADER_BYTES, end);
-    try {
-      return aead == null ? body : aead.decrypt(body, name.getBytes(StandardCharsets.UTF_8));
-    } catch (GeneralSecurityException e) {
+    if (aead == null) {
+      return Arrays.copyOfRange(object, HEADER_BYTES, end);
+    }
+    try (InputStream input =
+        aead.newDecryptingStream(
+            new ByteArrayInputStream(object, HEADER_BYTES, end - HEADER_BYTES),
+            name.getBytes(StandardCharsets.UTF_8))) {
+      return input.readAllBytes();
+    } catch (GeneralSecurityException | IOException e) {
       throw new IOException(url + " is damaged: it was altered after its encryption", e);
     }
   }
