@@ -72,6 +72,11 @@ Replicas drop a partition in the same second, so all three also began a full mer
 
 In the same VM `payments` at 160,000/s committed only 129,000 to 148,000/s. The vCPUs waited 413 s, so that run measured the host.
 
+## Stalls now report themselves
+
+`StallReporter` counts long turns and syncs, and logs the longest with the collector's share. Its first version always reported 0 ms of collection on a server:
+`GcInfo` counts from the end of the JVM's initialization, and the uptime from its beginning, which `AlwaysPreTouch` puts 0.2 s earlier. It was checked once with a forced collection, since a test would depend on timing.
+
 ## Costs
 
 - A file is written no faster than 512 KiB for each round trip to the disk: 50 MB/s at 10 ms.

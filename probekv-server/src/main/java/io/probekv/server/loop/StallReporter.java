@@ -20,6 +20,12 @@ public final class StallReporter {
   private static final long MIN_LOGGED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** The collectors' times count from here. The JVM's uptime also includes its initialization. */
+  private static final long JVM_START_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(
+              ManagementFactory.getRuntimeMXBean().getStartTime() - System.currentTimeMillis())
+          + System.nanoTime();
+
   private final String description;
   private final Timer timer;
   private final Executor logExecutor;
@@ -80,19 +86,19 @@ public final class StallReporter {
 
   private String formatMessage(long durationNanos, long endNanos, int omittedCount) {
     long durationMs = TimeUnit.NANOSECONDS.toMillis(durationNanos);
-    long endUptimeMs =
-        ManagementFactory.getRuntimeMXBean().getUptime()
-            - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - endNanos);
+    long endMs = TimeUnit.NANOSECONDS.toMillis(endNanos - JVM_START_NANOS);
     return description
         + " took "
         + durationMs
         + " ms, including "
-        + measureCollectionMs(endUptimeMs - durationMs, endUptimeMs)
+        + measureCollectionMs(endMs - durationMs, endMs)
         + " ms of garbage collection"
         + (omittedCount == 0 ? "" : "; " + omittedCount + " earlier stalls were not logged");
   }
 
-  /** Counts the last pause of each collector, if it ended in the interval of the JVM's uptime. */
+  /**
+   * Returns how much of the interval since the JVM's start the last pause of each collector took.
+   */
   private static long measureCollectionMs(long startMs, long endMs) {
     long totalMs = 0;
     for (GarbageCollectorMXBean collector :
