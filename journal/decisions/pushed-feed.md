@@ -43,6 +43,9 @@ Calculated, for 16 partitions, per second:
 A consumer's credits are at least 32 KiB a shard, or 125 MiB, which only a backlog fills. Each leader still walks the headers of its new
 entries once for each consumer, so hundreds of partitions would need an index by partition.
 
-## A failure
+## Failures
+
+A page has at least one commit, so it can exceed its credit by 9 MiB, and JSON escapes multiplied that by six. Six `FEED.READ` clients of one such
+commit exhausted a heap of 768 MiB. Such pages are now charged to a budget of all readers, and heavily escaped commits use base64.
 
 The generator's new consumer threads locked the monitor of the test's feed, which made `AuditTest` hang. I had run only the feed's tests before the merge.

@@ -48,6 +48,9 @@ final class FeedFetcher {
     void onResult(ShardStream shard, FeedReply.Result result);
 
     void onFailure(Reply.Failure failure);
+
+    /** Returns whether it takes a page of {@code sizeBytes} that exceeds its shard's credit. */
+    boolean admitLargePage(long sizeBytes);
   }
 
   /** A server, and the shards that it was last known to lead. */
@@ -222,9 +225,15 @@ final class FeedFetcher {
   }
 
   private void addResult(ShardStream shard, FeedReply.Result result) {
+    int creditBytes = computeCreditBytes(shard);
+    long pageBytes = result.page() == null ? 0 : result.page().computeSizeBytes();
+    boolean isLarge = pageBytes > 0 && shard.getQueuedBytes() + pageBytes > 2L * creditBytes;
+    if (isLarge && !receiver.admitLargePage(pageBytes)) {
+      return;
+    }
     shard.isBehind = result.isTruncated();
     if (shard.isBehind) {
-      int creditBytes = computeCreditBytes(shard);
+
       addExtraCredit(
           shard,
           Math.min(

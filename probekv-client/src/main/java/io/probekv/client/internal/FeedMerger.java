@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ final class FeedMerger implements FeedFetcher.Receiver {
   private @Nullable RuntimeException failure;
   private volatile @Nullable String delayReason;
   private volatile long savedTimestamp;
+  private LongPredicate largePageLimit = sizeBytes -> true;
 
   FeedMerger(FeedTransport transport, FeedOptions options, FeedCursor cursor) {
     this.transport = transport;
@@ -93,6 +95,21 @@ final class FeedMerger implements FeedFetcher.Receiver {
 
   void limitCredit(long totalBytes) {
     fetcher.limitCredit(totalBytes);
+  }
+
+  void limitLargePages(LongPredicate tryReserve) {
+    largePageLimit = tryReserve;
+  }
+
+  @Override
+  public boolean admitLargePage(long sizeBytes) {
+    if (failure == null && !largePageLimit.test(sizeBytes)) {
+      stop(
+          new ProbeKvException(
+              ErrorCode.OVERLOADED,
+              "the server's readers of the change feed hold too many bytes of large commits"));
+    }
+    return failure == null;
   }
 
   void startPoll(CompletableFuture<FeedBatch> poll, long timeoutMicros) {

@@ -10,6 +10,7 @@ import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.feed.FeedRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +85,14 @@ public final class MergedSubscription implements Subscription {
   /** Lowers the bytes that all shards together may send ahead of the consumer. */
   public void limitCredit(long totalBytes) {
     transport.execute(() -> merger.limitCredit(totalBytes));
+  }
+
+  /**
+   * Passes the size of each page that exceeds its credit to {@code tryReserve}, on the client's
+   * loop. If that returns false, the subscription fails with {@code OVERLOADED}.
+   */
+  public void limitLargePages(LongPredicate tryReserve) {
+    transport.execute(() -> merger.limitLargePages(tryReserve));
   }
 
   @Override

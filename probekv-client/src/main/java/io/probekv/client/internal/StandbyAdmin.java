@@ -30,7 +30,10 @@ public final class StandbyAdmin {
   /** After this long, every puller uses new addresses, so further progress proves them right. */
   private static final long ADDRESS_CHANGE_MICROS = 1_000_000;
 
+  private static final long ADDRESS_TIMEOUT_MICROS = 10_000_000;
+
   private final ProbeKvClient client;
+
   private final ShardControl shards;
   private final Consumer<StandbyStatus> onProgress;
 
@@ -57,17 +60,69 @@ public final class StandbyAdmin {
             state -> {
               WriteMode mode = state.mode();
               boolean isStandby = mode.kind() == WriteMode.Kind.STANDBY;
-              if (isStandby && state.standby() != null && state.standby().id() == mode.ownerId()) {
-                return CompletableFuture.completedFuture(mode.ownerId());
+              StandbyControl control = state.standby();
+              if (isStandby && control != null && control.id() == mode.ownerId()) {
+                return control.plan() == null || control.settings().source().equals(source)
+                    ? connectSource(control.id(), source)
+                    : replaceSource(control, source);
               }
-              return isStandby
-                  ? claimCluster(newId)
-                  : requireEmpty().thenCompose(unused -> claimCluster(newId));
-            })
+              return (isStandby
+                      ? claimCluster(newId)
+                      : requireEmpty().thenCompose(unused -> claimCluster(newId)))
+                  .thenCompose(id -> connectSource(id, source));
+            });
+  }
+
+  private CompletableFuture<StandbyStatus> connectSource(long id, String source) {
+    return configure(id, source, StandbyControl.Goal.FOLLOW)
+        .thenCompose(state -> awaitConnection(id));
+  }
+
+  /** Restores the previous addresses if the servers report a problem and make no progress. */
+  private CompletableFuture<StandbyStatus> replaceSource(StandbyControl control, String source) {
+    return connectSource(control.id(), source)
+        .thenCompose(unused -> awaitDuration(2 * ADDRESS_CHANGE_MICROS))
         .thenCompose(
-            id ->
-                configure(id, source, StandbyControl.Goal.FOLLOW)
-                    .thenCompose(state -> awaitConnection(id)));
+            first ->
+                awaitProgress(first)
+                    .thenCompose(
+                        last ->
+                            hasAdvanced(first, last)
+                                ? CompletableFuture.completedFuture(last)
+                                : restoreSource(control, last.problems().get(0))));
+  }
+
+  private CompletableFuture<StandbyStatus> awaitDuration(long durationMicros) {
+    long endMicros = shards.getTransport().getNowMicros() + durationMicros;
+    return awaitStatus(status -> shards.getTransport().getNowMicros() >= endMicros);
+  }
+
+  private CompletableFuture<StandbyStatus> awaitProgress(StandbyStatus first) {
+    long endMicros = shards.getTransport().getNowMicros() + ADDRESS_TIMEOUT_MICROS;
+    return awaitStatus(
+        status ->
+            hasAdvanced(first, status)
+                || (shards.getTransport().getNowMicros() >= endMicros
+                    && !status.problems().isEmpty()));
+  }
+
+  private static boolean hasAdvanced(StandbyStatus first, StandbyStatus last) {
+    return last.state() == StandbyStatus.State.PROMOTED
+        || last.copiedPercent() != first.copiedPercent()
+        || !Objects.equals(last.timestamp(), first.timestamp());
+  }
+
+  private CompletableFuture<StandbyStatus> restoreSource(StandbyControl control, String problem) {
+    String previous = control.settings().source();
+    return configure(control.id(), previous, StandbyControl.Goal.FOLLOW)
+        .thenApply(
+            state -> {
+              throw new IllegalStateException(
+                  "the standby keeps the source "
+                      + previous
+                      + ", because it made no progress with the new one: "
+                      + problem);
+            });
   }
 
   /** Completes once the standby has the commits up to shortly after its first copy or this call. */

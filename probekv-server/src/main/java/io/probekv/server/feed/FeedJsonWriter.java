@@ -23,6 +23,9 @@ public final class FeedJsonWriter implements Closeable {
           .rootValueSeparator("")
           .build();
 
+  /** An escape takes up to six bytes, so a reply with more than this many uses base64. */
+  private static final int MAX_ESCAPED_BYTE_COUNT = 1 << 20;
+
   private final JsonGenerator json;
 
   public FeedJsonWriter(OutputStream output) throws IOException {
@@ -33,17 +36,35 @@ public final class FeedJsonWriter implements Closeable {
   static byte[] encodeCommit(FeedCommit commit) {
     ByteArrayOutputStream output = new ByteArrayOutputStream(512);
     try (FeedJsonWriter writer = new FeedJsonWriter(output)) {
-      writer.writeCommit(commit);
+      writer.writeCommit(commit, countEscapedBytes(commit) <= MAX_ESCAPED_BYTE_COUNT);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return output.toByteArray();
   }
 
+  private static long countEscapedBytes(FeedCommit commit) {
+    long count = 0;
+    for (Write write : commit.writes()) {
+      count += countEscapedBytes(write.key().getBytes());
+      count += write instanceof Write.Put put ? countEscapedBytes(put.value()) : 0;
+    }
+    return count;
+  }
+
+  private static int countEscapedBytes(byte[] bytes) {
+    int count = 0;
+    for (byte next : bytes) {
+      // The bytes beyond ASCII are negative.
+      count += next < ' ' ? 1 : 0;
+    }
+    return count;
+  }
+
   /** Writes the commits and their resolved line, and flushes. */
   public void writeBatch(FeedBatch batch) throws IOException {
     for (FeedCommit commit : batch.listCommits()) {
-      writeCommit(commit);
+      writeCommit(commit, true);
       json.writeRaw('\n');
     }
     json.writeStartObject();
@@ -55,22 +76,22 @@ public final class FeedJsonWriter implements Closeable {
     json.flush();
   }
 
-  private void writeCommit(FeedCommit commit) throws IOException {
+  private void writeCommit(FeedCommit commit, boolean allowsText) throws IOException {
     json.writeStartObject();
     json.writeStringField("type", "commit");
     json.writeStringField("id", commit.id());
     json.writeNumberField("timestamp", commit.timestamp());
     json.writeArrayFieldStart("writes");
     for (Write write : commit.writes()) {
-      writeOperation(write);
+      writeOperation(write, allowsText);
     }
     json.writeEndArray();
     json.writeEndObject();
   }
 
-  private void writeOperation(Write write) throws IOException {
+  private void writeOperation(Write write, boolean allowsText) throws IOException {
     json.writeStartObject();
-    for (Map.Entry<String, Object> field : WriteFields.toMap(write).entrySet()) {
+    for (Map.Entry<String, Object> field : WriteFields.toMap(write, allowsText).entrySet()) {
       json.writePOJOField(field.getKey(), field.getValue());
     }
     json.writeEndObject();

@@ -42,12 +42,8 @@ public final class FeedReads {
    */
   public Runnable startRead(
       ClientIdentity client, FeedRead read, long timestamp, Consumer<RespValue> onReply) {
-    Call call = new Call(read, timestamp, onReply);
-    var unused =
-        localClient
-            .getClientAsync()
-            .thenComposeAsync(local -> sessions.acquireSession(local, client, read), executor)
-            .whenCompleteAsync(call::start, executor);
+    Call call = new Call(client, read, timestamp, onReply);
+    call.acquireSession(/* mayReuse= */ true);
     return () -> executor.execute(call::cancel);
   }
 
@@ -62,6 +58,7 @@ public final class FeedReads {
 
   /** One command. Its methods run on the executor. */
   private final class Call {
+    private final ClientIdentity client;
     private final FeedRead read;
     private final long arrivalTimestamp;
     private final Consumer<RespValue> onReply;
@@ -69,13 +66,24 @@ public final class FeedReads {
     private @Nullable Future<?> timer;
     private boolean isCancelled;
 
-    Call(FeedRead read, long arrivalTimestamp, Consumer<RespValue> onReply) {
+    Call(ClientIdentity client, FeedRead read, long arrivalTimestamp, Consumer<RespValue> onReply) {
+      this.client = client;
       this.read = read;
       this.arrivalTimestamp = arrivalTimestamp;
       this.onReply = onReply;
     }
 
-    void start(FeedSession acquired, @Nullable Throwable error) {
+    /** Any thread may call it. */
+    void acquireSession(boolean mayReuse) {
+      var unused =
+          localClient
+              .getClientAsync()
+              .thenComposeAsync(
+                  local -> sessions.acquireSession(local, client, read, mayReuse), executor)
+              .whenCompleteAsync(this::start, executor);
+    }
+
+    private void start(FeedSession acquired, @Nullable Throwable error) {
       if (error != null) {
         onReply.accept(encodeError(error));
       } else if (isCancelled) {
@@ -102,9 +110,17 @@ public final class FeedReads {
       boolean isCurrent =
           read.cursor() == null || session.getResolvedTimestamp() >= arrivalTimestamp;
       if (error != null) {
-        sessions.closeSession(detachSession());
-        onReply.accept(encodeError(error));
-      } else if (session.hasCommits() || (read.blockMs() == FeedRead.NO_BLOCK && isCurrent)) {
+        FeedSession failed = detachSession();
+        sessions.closeSession(failed);
+        if (failed.hasReplied()) {
+          // The error may precede this command.
+          acquireSession(/* mayReuse= */ false);
+        } else {
+          onReply.accept(encodeError(error));
+        }
+      } else if (session.hasCommits()
+          || session.hasLastBatch()
+          || (read.blockMs() == FeedRead.NO_BLOCK && isCurrent)) {
         sendReply();
       } else {
         var unused =

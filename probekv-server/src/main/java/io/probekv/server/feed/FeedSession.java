@@ -30,17 +30,28 @@ final class FeedSession {
   final MergedSubscription subscription;
   private final FeedFilter filter;
   private final KeyPatterns keys;
+  private final LargePageBudget.Share largePages;
 
   /** The commits after {@link #cursor} and up to {@link #resolvedTimestamp}. */
   private final ArrayDeque<FeedCommit> commits = new ArrayDeque<>();
 
   private FeedCursor cursor;
   private long resolvedTimestamp;
+  private boolean hasLastBatch;
+  private boolean hasReplied;
+
   private @Nullable CompletableFuture<?> poll;
 
-  FeedSession(Subscription subscription, FeedFilter filter, ClientIdentity client) {
+  FeedSession(
+      Subscription subscription,
+      FeedFilter filter,
+      ClientIdentity client,
+      LargePageBudget.Share largePages) {
+    this.largePages = largePages;
     this.subscription = (MergedSubscription) subscription;
+    this.subscription.limitLargePages(largePages::tryReserve);
     this.filter = filter;
+
     keys = client.keys();
     cursor = subscription.getStartCursor();
     resolvedTimestamp = cursor.timestamp();
@@ -52,6 +63,20 @@ final class FeedSession {
 
   boolean hasCommits() {
     return !commits.isEmpty();
+  }
+
+  /** Returns whether it must be closed once it has no commits, which releases its large pages. */
+  boolean hasLastBatch() {
+    return hasLastBatch;
+  }
+
+  boolean hasReplied() {
+    return hasReplied;
+  }
+
+  void close() {
+    subscription.close();
+    largePages.close();
   }
 
   long getResolvedTimestamp() {
@@ -68,6 +93,8 @@ final class FeedSession {
 
   private void addBatch(FeedBatch batch) {
     for (FeedCommit commit : batch.listCommits()) {
+      hasLastBatch = hasLastBatch || largePages.hasBytes();
+
       commit.writes().removeIf(write -> !keys.allows(write.key()));
       if (!commit.writes().isEmpty()) {
         commits.add(commit);
@@ -83,6 +110,8 @@ final class FeedSession {
   RespValue takeReply(int maxCount) {
     List<RespValue> lines = new ArrayList<>();
     long sizeBytes = 0;
+    hasReplied = true;
+
     while (!commits.isEmpty() && sizeBytes < TARGET_REPLY_BYTES) {
       int groupCount = countFirstGroup();
       if (!lines.isEmpty() && lines.size() + groupCount > maxCount) {

@@ -31,6 +31,8 @@ final class FeedSessions {
 
   private final ScheduledExecutorService executor;
   private final long totalCreditBytes;
+  private final LargePageBudget largePages;
+
   private final Set<FeedSession> sessions = new HashSet<>();
 
   /** The sessions without a command, from the least recently used, with their timers. */
@@ -41,14 +43,15 @@ final class FeedSessions {
   FeedSessions(ScheduledExecutorService executor, long heapBytes) {
     this.executor = executor;
     totalCreditBytes = heapBytes / HEAP_BYTES_PER_CREDIT_BYTE;
+    largePages = new LargePageBudget(totalCreditBytes);
   }
 
   /** Takes the session that continues at the cursor of {@code read}, or opens one. */
   CompletableFuture<FeedSession> acquireSession(
-      ProbeKvClient localClient, ClientIdentity client, FeedRead read) {
+      ProbeKvClient localClient, ClientIdentity client, FeedRead read, boolean mayReuse) {
     FeedCursor cursor = read.cursor() == null ? null : FeedCursor.parseText(read.cursor());
     for (FeedSession session : idleTimers.keySet()) {
-      if (cursor != null && session.canContinue(client, read.filter(), cursor)) {
+      if (mayReuse && cursor != null && session.canContinue(client, read.filter(), cursor)) {
         cancelTimer(session);
         return CompletableFuture.completedFuture(session);
       }
@@ -67,11 +70,18 @@ final class FeedSessions {
     openingCount++;
     return opening
         .whenCompleteAsync((subscription, error) -> openingCount--, executor)
-        .thenApply(subscription -> addSession(new FeedSession(subscription, filter, client)));
+        .thenApply(
+            subscription ->
+                addSession(new FeedSession(subscription, filter, client, largePages.new Share())));
   }
 
   /** Keeps {@code session} for the next command. */
   void releaseSession(FeedSession session) {
+    if (session.hasLastBatch() && !session.hasCommits()) {
+      closeSession(session);
+      return;
+    }
+
     idleTimers.put(
         session,
         executor.schedule(() -> closeSession(session), IDLE_TIMEOUT_MS, TimeUnit.MILLISECONDS));
@@ -80,7 +90,7 @@ final class FeedSessions {
   void closeSession(FeedSession session) {
     cancelTimer(session);
     sessions.remove(session);
-    session.subscription.close();
+    session.close();
   }
 
   private void makeRoom(int shardCount) {

@@ -13,6 +13,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Runs the production workers of a standby in each process of one cluster. */
 public final class SimStandby {
+  /** Every other address reaches the primary. */
+  public static final String UNREACHABLE_ADDRESS = "unreachable:7400";
+
   private static final long START_POLL_MS = 50;
   private static final long ONE_WAY_MICROS = 25_000;
 
@@ -54,7 +57,11 @@ public final class SimStandby {
         new StandbyAgent(
             () -> CompletableFuture.completedFuture(localClient),
             (addresses, clusterId) ->
-                CompletableFuture.completedFuture(sourceClients.createClient(primary.getMap())),
+                addresses.equals(UNREACHABLE_ADDRESS)
+                    ? CompletableFuture.failedFuture(
+                        new IllegalStateException("connection refused"))
+                    : CompletableFuture.completedFuture(
+                        sourceClients.createClient(primary.getMap())),
             process.getMeters());
     for (SimLoop loop : process.getLoops()) {
       ShardHost host = server.getNode(loop.getLoopIndex()).getShardHost();

@@ -99,6 +99,16 @@ final class StandbyTest {
   }
 
   @Test
+  void onlyWorkingAddressesReplaceThoseOfARunningStandby() {
+    startStandby();
+
+    assertThat(clients.awaitResult(admin.start("other:7400", 1)).source()).isEqualTo("other:7400");
+    assertThatThrownBy(() -> clients.awaitResult(admin.start(SimStandby.UNREACHABLE_ADDRESS, 1)))
+        .hasMessageContaining("keeps the source other:7400");
+    assertThat(clients.awaitResult(admin.promote(true)).lossless()).isTrue();
+  }
+
+  @Test
   void incompleteCopyIsNeitherReadNorPromoted() {
     clients.awaitResult(admin.start("primary:7400", 1));
     link.interruptLink(5000);
