@@ -8,8 +8,12 @@ Why the design is as it is, with the options that lost. An entry describes the c
 One design decision each, with every option's figures.
 
 - [accept-loss](decisions/accept-loss.md): What an accepted loss may lose
+- [access-by-key](decisions/access-by-key.md): Key patterns are checked at the edge, and a scan's cursor is rebuilt there
 - [admission](decisions/admission.md): Admission by queueing delay
+- [audit-log](decisions/audit-log.md): The audit log is a queue and one thread, with a limit for each source
 - [backup](decisions/backup.md): Backup
+- [backups-by-servers](decisions/backups-by-servers.md): The servers back up a named snapshot to S3, and a restore owns the write mode
+- [batch-priority](decisions/batch-priority.md): Batch work is paced before it starts, by the signal that already limits starts
 - [bench-resp-driver](decisions/bench-resp-driver.md): The benchmark's RESP driver
 - [benchmark-method](decisions/benchmark-method.md): How the benchmark measures
 - [blocking-reads](decisions/blocking-reads.md): Reads of the store off the event loops
@@ -58,6 +62,7 @@ One design decision each, with every option's figures.
 - [feed-cost](decisions/feed-cost.md): The feed copies a commit's bytes, and a lease keeps only what is unsaved
 - [flat-locks](decisions/flat-locks.md): Flat locks cut a shard leader's allocation by two thirds, and its CPU much less
 - [fleet-measurement](decisions/fleet-measurement.md): Measuring a run on hundreds of machines
+- [generated-codecs](decisions/generated-codecs.md): Generated classes cut the codec by a fifth, and the rest is cache misses
 - [grant-order](decisions/grant-order.md): Granting first to waiters that block others
 - [history-check](decisions/history-check.md): The history check and the simulator
 - [history-declines](decisions/history-declines.md): Declines, conditions and resends in the checks
@@ -82,14 +87,17 @@ One design decision each, with every option's figures.
 - [module-boundaries](decisions/module-boundaries.md): Module boundaries
 - [move-simulation](decisions/move-simulation.md): Seeds with long absences
 - [name-resolution](decisions/name-resolution.md): A failed address is looked up again, past the JVM's cache
+- [named-snapshots](decisions/named-snapshots.md): Named snapshots store a stamp in each value, and replaced values in layers
 - [native-libraries](decisions/native-libraries.md): Native libraries and a noexec temporary directory
 - [no-sole-voter](decisions/no-sole-voter.md): A server that resumes alone must never have peers
+- [one-idempotent-call](decisions/one-idempotent-call.md): A digest alone identifies a request, and its record can hold the result
 - [packet-budget](decisions/packet-budget.md): A packet budget replaces the packet gap
 - [packets](decisions/packets.md): Fewer packets
 - [placement-leader-work](decisions/placement-leader-work.md): A slow placement leader planned in every turn
 - [placement-planner](decisions/placement-planner.md): One placement planner
 - [placement](decisions/placement.md): Placement
 - [production-workload](decisions/production-workload.md): The change feed keeps the audit exact when records expire
+- [pushed-feed](decisions/pushed-feed.md): A stream of the feed is a one-second request with a credit in bytes
 - [raft](decisions/raft.md): Our own Raft core
 - [read-order](decisions/read-order.md): Every reported read orders later writes
 - [record-deadline](decisions/record-deadline.md): Requests that outlived their idempotency record
@@ -117,9 +125,12 @@ One design decision each, with every option's figures.
 - [shared-log](decisions/shared-log.md): The shared log
 - [simulator-module](decisions/simulator-module.md): The simulator as a module
 - [single-sync](decisions/single-sync.md): A replicated commit syncs once
+- [slow-log](decisions/slow-log.md): The slow log joins a coordinator's phases with sampled lock waits, in the command
 - [slow-machines](decisions/slow-machines.md): Slow machines in a congested cluster
 - [snapshot-rate](decisions/snapshot-rate.md): Snapshots pause only while something waits; a rebuild within the SLO is not shown
 - [sorted-runs](decisions/sorted-runs.md): Sorted runs halve the store's CPU time, and still miss 9 µs a payment
+- [staged-prefetching](decisions/staged-prefetching.md): Prefetching a batch's transactions takes 30% from the loops; calling a local shard directly takes nothing
+- [standby](decisions/standby.md): A standby stages partitions of the feed, and applies them in rounds
 - [starvation](decisions/starvation.md): Starvation and long queue-order cycles
 - [striped-counters](decisions/striped-counters.md): Striped counters
 - [structure-review](decisions/structure-review.md): The review of the structure
@@ -127,6 +138,7 @@ One design decision each, with every option's figures.
 - [tool-namespaces](decisions/tool-namespaces.md): Keys of the tools
 - [transaction-vertices](decisions/transaction-vertices.md): A vertex for a wide transaction
 - [upgrade-storm-admission](decisions/upgrade-storm-admission.md): Permits for the readers of an upgrade storm
+- [urgent-work](decisions/urgent-work.md): The work of a contended lock passes the rest of a turn, but polling for it is expensive
 - [value-table](decisions/value-table.md): A value table keeps 10 million accounts in a GiB, and applies a quarter faster than the version cache
 - [version-cache](decisions/version-cache.md): The version cache
 - [wall-clock](decisions/wall-clock.md): A wall clock that is years ahead
@@ -199,6 +211,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [init-before-durable](bugs/init-before-durable.md): `init` returned before the groups were durable, and could assign a removed id
 - [init-of-a-subset](bugs/init-of-a-subset.md): `init` of one server at a time founded two clusters
 - [interrupted-reclaim](bugs/interrupted-reclaim.md): A departed replica's space was not freed
+- [isolated-commit-without-a-call](bugs/isolated-commit-without-a-call.md): An isolated coordinator held a commit for 2 s, because the commit had sent no call yet
 - [kafka-binary-keys](bugs/kafka-binary-keys.md): The Kafka publisher merged keys that are not UTF-8
 - [kafka-deleted-cursor](bugs/kafka-deleted-cursor.md): The Kafka publisher skipped commits after Kafka had deleted its cursor
 - [kafka-limits](bugs/kafka-limits.md): The Kafka publisher stopped for good at Kafka's limits
@@ -211,6 +224,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [late-expiry](bugs/late-expiry.md): Keys expired seconds late, or not at all
 - [late-fork](bugs/late-fork.md): A late fork made a child's member exit as replaced
 - [late-release-by-entry-count](bugs/late-release-by-entry-count.md): The log asked for no release before its entry limit
+- [late-stall](bugs/late-stall.md): The late stall was the log waiting behind background writes
 - [later-scan-of-striped-counter](bugs/later-scan-of-striped-counter.md): A later scan of a hash tag could miss its striped counters' snapshot
 - [lease-of-copied-backup](bugs/lease-of-copied-backup.md): A refused copy of a backup ended the original's lease
 - [lease-of-failed-backup](bugs/lease-of-failed-backup.md): A backup that failed at its start kept its lease
@@ -246,6 +260,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [one-request-exhausts-heap](bugs/one-request-exhausts-heap.md): One request exhausted the heap
 - [outcomes-of-repeats](bugs/outcomes-of-repeats.md): "Not committed" for a payment that committed
 - [overdue-key-readers](bugs/overdue-key-readers.md): Two readers of overdue keys got DEADLOCK
+- [overloaded-key-aborts-its-holder](bugs/overloaded-key-aborts-its-holder.md): An overloaded key aborted its own holder, and all its waiters every two seconds
 - [oversized-log-entry](bugs/oversized-log-entry.md): With the feed on, a valid transaction stopped its shard
 - [partial-prefix-restore-unmarked](bugs/partial-prefix-restore-unmarked.md): A partial restore of a prefix was not marked
 - [password-in-log](bugs/password-in-log.md): A password in the log
@@ -356,8 +371,10 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 
 Runs, checks and reviews.
 
+- [FeedRate.java](measurements/FeedRate.java)
 - [baseline](measurements/baseline.md): Baseline
 - [ci-on-a-slow-host](measurements/ci-on-a-slow-host.md): Seven checks failed when the host withheld a quarter of the CPU time
+- [contention-scenarios.sh](measurements/contention-scenarios.sh)
 - [deadlock-comparison](measurements/deadlock-comparison.md): Edge chasing against other ways to handle deadlocks
 - [final-checks](measurements/final-checks.md): The checks of version 1.0.0
 - [fleet-runs-steal.csv](measurements/fleet-runs-steal.csv)
@@ -380,6 +397,7 @@ Runs, checks and reviews.
 - [payment-cost](measurements/payment-cost.md): The CPU cost of a payment
 - [planted-bugs](measurements/planted-bugs.md): Can the checks fail?
 - [promise-check](measurements/promise-check.md): Independent check of the promises
+- [returning-server](measurements/returning-server.md): A resume slows the other servers, and recompilation explains only a part of it
 - [seeds-1.2.0](measurements/seeds-1.2.0.md): 22,798 of 22,800 new seeds passed after the fixes of lost commits and wrong answers
 - [seeds-flat-path](measurements/seeds-flat-path.md): 5,619 of 5,620 new seeds passed on the flat data path
 - [sustained-baseline](measurements/sustained-baseline.md): Release 1.1.0 sustains 82,000 payments a second, and as deployed misses even 30,000 in most runs
@@ -390,6 +408,7 @@ Runs, checks and reviews.
 - [thousand-simulated-servers](measurements/thousand-simulated-servers.md): 1,000 simulated servers send as many messages each as 100, except after a zone's loss
 - [three-server-profile](measurements/three-server-profile.md): Six leading loops limit three servers to 166,000 payments a second, with a quarter of the cores idle
 - [throughput](measurements/throughput.md): Throughput on one machine
+- [twelve-machines](measurements/twelve-machines.md): Where a hop's time goes on twelve machines
 - [upgrade-check](measurements/upgrade-check.md): Upgrades after a crash, the archive, and the shortened manual
 - [wait-depth](measurements/wait-depth.md): The capacity of group transfers
 - [where-the-time-goes](measurements/where-the-time-goes.md): Where a payment's time goes
@@ -398,14 +417,18 @@ Runs, checks and reviews.
 
 Patches that were not merged. Each applies to its base commit with `git apply`.
 
+- [AccessCost.java](experiments/AccessCost.java)
 - [ApplyBenchmark.java](experiments/ApplyBenchmark.java)
+- [BatchLoad.java](experiments/BatchLoad.java)
 - [CoordinatorCost.java](experiments/CoordinatorCost.java)
 - [ExclusionModel.java](experiments/ExclusionModel.java)
 - [LeaderBench.java](experiments/LeaderBench.java)
+- [LoopBench.java](experiments/LoopBench.java)
 - [SeedSweep.java](experiments/SeedSweep.java)
 - [SlowPlacementLeader.java](experiments/SlowPlacementLeader.java)
 - [TlsCost.java](experiments/TlsCost.java)
 - [backup-conditions](experiments/backup-conditions.patch). Base commit: 7925a5c9
+- [batch-priority.sh](experiments/batch-priority.sh)
 - [call-backlog](experiments/call-backlog.patch). Base commit: 283af52e
 - [client-prepares](experiments/client-prepares.patch). Base commit: bc568736
 - [commit-attempts-quiet-adds](experiments/commit-attempts-quiet-adds.patch). Base commit: 000ecc4a
@@ -414,6 +437,7 @@ Patches that were not merged. Each applies to its base commit with `git apply`.
 - [count-elections.sh](experiments/count-elections.sh)
 - [cycle-lifetime-off](experiments/cycle-lifetime-off.patch). Base commit: e4e2f338
 - [deferred-follower-coalescing](experiments/deferred-follower-coalescing.patch). Base commit: 94592b37
+- [direct-local-calls](experiments/direct-local-calls.patch). Base commit: e5b7bcce
 - [failure-reasons](experiments/failure-reasons.patch). Base commit: b521a98b
 - [fewer-periodic-packets](experiments/fewer-periodic-packets.patch). Base commit: 2ef02320
 - [fleet-loops](experiments/fleet-loops.patch). Base commit: bc568736
@@ -422,6 +446,7 @@ Patches that were not merged. Each applies to its base commit with `git apply`.
 - [grant-order-new-rules](experiments/grant-order-new-rules.patch). Base commit: be308597
 - [grant-order-old-rules](experiments/grant-order-old-rules.patch). Base commit: 18740a87
 - [interference-staggering](experiments/interference-staggering.patch). Base commit: 2a33b21b
+- [lock-and-lookup-ablation](experiments/lock-and-lookup-ablation.patch). Base commit: e5b7bcce
 - [lock-prefetch](experiments/lock-prefetch.patch). Base commit: 16ce2aa2
 - [loop-profile](experiments/loop-profile.patch). Base commit: 5fc6baf5
 - [overwritten_keys.py](experiments/overwritten_keys.py)
@@ -429,6 +454,7 @@ Patches that were not merged. Each applies to its base commit with `git apply`.
 - [payment-cost-memtables](experiments/payment-cost-memtables.patch). Base commit: 18fbaed7
 - [phase-trace](experiments/phase-trace.patch). Base commit: d019e2ef
 - [power-loss-test](experiments/power-loss-test.patch). Base commit: 43592df5
+- [rate-steps.py](experiments/rate-steps.py)
 - [renewed-table-views](experiments/renewed-table-views.patch). Base commit: 148732a4
 - [resp-overload-forwarding](experiments/resp-overload-forwarding.patch). Base commit: 505c9692
 - [resp-overload-routing](experiments/resp-overload-routing.patch). Base commit: 505c9692
@@ -437,11 +463,15 @@ Patches that were not merged. Each applies to its base commit with `git apply`.
 - [routine_operations.py](experiments/routine_operations.py)
 - [second-participant-emulation](experiments/second-participant-emulation.patch). Base commit: f7481a4b
 - [send-thread](experiments/send-thread.patch). Base commit: 9793e33e
+- [settled-counter-reviews](experiments/settled-counter-reviews.patch). Base commit: e5b7bcce
 - [settlements-trace](experiments/settlements-trace.patch). Base commit: 2b7dd066
 - [slow-machines-allowance](experiments/slow-machines-allowance.patch). Base commit: 25461fbc
+- [stall-trace](experiments/stall-trace.patch). Base commit: f1555e68
 - [store-threads.py](experiments/store-threads.py)
 - [stripe-release](experiments/stripe-release.patch). Base commit: 0e43273a
 - [suspended-retries](experiments/suspended-retries.patch). Base commit: 6122c56c
 - [thread-shares.sh](experiments/thread-shares.sh)
 - [turn-pacing](experiments/turn-pacing.patch). Base commit: 34bb33cc
+- [urgent-work-trace](experiments/urgent-work-trace.patch). Base commit: 47288015
 - [withdrawal-trigger](experiments/withdrawal-trigger.patch). Base commit: 01e0593c
+- [young-cursors](experiments/young-cursors.patch). Base commit: e5b7bcce
