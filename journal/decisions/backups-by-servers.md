@@ -28,7 +28,8 @@ after a restore's first now requires a restricted shard. The first is followed b
 
 ## Objects
 
-- **Whole objects of 8 MiB,** each encrypted in one call. Multipart uploads and streaming encryption would save requests, but an interrupted one cannot resume on another server.
+- **Whole objects of 8 MiB.** Multipart uploads would save requests, but an interrupted one cannot resume on another server.
+- **Encrypted in segments of 4 KiB.** JDK 17 uses the AES instructions only in compiled code. With one call for each object it never got there, and 6 MiB took 120 ms instead of 15.
 - **No object's contents depend on who wrote it last.** All ranges are of one snapshot, parts have their attempt in the name, and a segment's name has both its ends.
   So a deposed coordinator needs no fencing, and no conditional write. A reader takes the longest chain of segments.
 - **`head` exists to detect a missing last segment,** which a listing cannot.
