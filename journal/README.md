@@ -400,6 +400,7 @@ Runs, checks and reviews.
 - [returning-server](measurements/returning-server.md): A resume slows the other servers, and recompilation explains only a part of it
 - [seeds-1.2.0](measurements/seeds-1.2.0.md): 22,798 of 22,800 new seeds passed after the fixes of lost commits and wrong answers
 - [seeds-flat-path](measurements/seeds-flat-path.md): 5,619 of 5,620 new seeds passed on the flat data path
+- [snapshots-and-s3](measurements/snapshots-and-s3.md): The cost of named snapshots, and the speed of backups to S3
 - [sustained-baseline](measurements/sustained-baseline.md): Release 1.1.0 sustains 82,000 payments a second, and as deployed misses even 30,000 in most runs
 - [sustained-flat-path](measurements/sustained-flat-path.md): The flat data path sustains 120,000 payments a second, half of the target
 - [test-changes-1.2.0](measurements/test-changes-1.2.0.md): A review of the test changes of 1.2.0 restored dropped checks, and names those that stay weaker
