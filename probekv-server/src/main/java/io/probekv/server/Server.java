@@ -111,6 +111,9 @@ public final class Server {
                 monitor.getMeters());
     Path auditPath = settings.auditLogFile();
     auditFile = auditPath == null ? null : new AuditFile(auditPath, monitor.getMeters());
+    if (auditFile == null) {
+      AuditFile.registerFailureGauge(monitor.getMeters(), () -> 0);
+    }
     Authenticator authenticator = auditFile == null ? unaudited : unaudited.withAuditLog(auditFile);
     monitor.watchCredentials(authenticator);
     network =

@@ -33,6 +33,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,7 +87,12 @@ public final class AuditFile implements AuditLog {
       throw new IOException("--audit-log " + path + " cannot be opened: " + e, e);
     }
     dropCounter = meters.counter("probekv.audit.dropped");
-    Gauge.builder("probekv.audit.failing", () -> isFailing ? 1 : 0).register(meters);
+    registerFailureGauge(meters, () -> isFailing ? 1 : 0);
+  }
+
+  /** A server without an audit log registers a constant 0, so that every alert has its metric. */
+  public static void registerFailureGauge(MeterRegistry meters, Supplier<Number> value) {
+    Gauge.builder("probekv.audit.failing", value).register(meters);
   }
 
   public void start() {

@@ -76,6 +76,9 @@ public final class RepairPlanner {
             .min(
                 Comparator.<Integer, Boolean>comparing(id -> !group.learners().contains(id))
                     .thenComparing(load.compareReceivers(group)));
+    if (receiver.isEmpty() && hasUsableLearner(group, target)) {
+      return;
+    }
     receiver.ifPresent(target::add);
     receiver.ifPresent(idleReceivers::remove);
     List<Integer> unreplaced = sortByPreference(group);
@@ -87,6 +90,13 @@ public final class RepairPlanner {
       load.applyAction(
           group, () -> actions.startMove(group, target, "repair", describeDefect(group)));
     }
+  }
+
+  /** A move without such a learner would discard the replacement that another move has begun. */
+  private boolean hasUsableLearner(ShardInfo group, List<Integer> target) {
+    return group.learners().stream()
+        .filter(id -> canAddReplica(target, id))
+        .anyMatch(id -> reports.canReceiveReplicas(id) || reports.awaitsFirstReport(id));
   }
 
   private String describeDefect(ShardInfo group) {

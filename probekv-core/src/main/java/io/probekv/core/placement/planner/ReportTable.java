@@ -373,6 +373,12 @@ public final class ReportTable {
             || loop.getMonotonicMs() - server.rebuildDelayStartMs < settings.rebuildDelayMs());
   }
 
+  /** Returns whether this placement leader is too new to know whether the server runs. */
+  boolean awaitsFirstReport(int serverId) {
+    return getServer(serverId).report == null
+        && loop.getMonotonicMs() - startMs < MISSED_REPORT_LIMIT * reportIntervalMs;
+  }
+
   boolean canReceiveReplicas(int serverId) {
     ServerEntry server = getServer(serverId);
     return server.isActive

@@ -132,7 +132,7 @@ final class PlannerFixture implements Loop {
             returningServerIds.contains(serverId)));
   }
 
-  private PlacementMessage.LoopReport createLoopReport(int serverId, int loopIndex) {
+  PlacementMessage.LoopReport createLoopReport(int serverId, int loopIndex) {
     List<ShardInfo> shards =
         listLedShards(serverId).stream()
             .filter(shard -> shard.id() % loopCount == loopIndex)
