@@ -90,3 +90,7 @@ The generator was flagged as a limit in run 6 and in minute 2. Group transfers h
 **Run 8 found a collapse that outlasts its cause.** After a stall in its second 105, group transfers formed a convoy, and 70% of the whole run's failed. From second 190 on, about 4,800 attempts a second ended in `LOCK_TIMEOUT`, also while checkouts were healthy.
 Open group transfers were 13 to 38 s old, and each blocked about 110 others. Separately, settlements held the two top merchants for seconds, with queues of up to 2,194, and 3.7% of the checkouts failed.
 The zone was cut during that collapse, so the run says nothing about a zone's loss, except that all 61 million payments were applied exactly once.
+
+## Third question
+
+The simulator says that the convoy of group transfers is fixed. On the twelve machines, does it now end with its cause, after three servers are delayed by 100 ms for 10 s? And what does a zone cut then cost?

@@ -42,7 +42,14 @@ final class RepairPlannerTest {
       reports.recordReport(
           serverId,
           new PlacementMessage.ServerReport(
-              map.version(), 1, 60_000, false, List.of(loop.createLoopReport(serverId, 0)), null, false, false));
+              map.version(),
+              1,
+              60_000,
+              false,
+              List.of(loop.createLoopReport(serverId, 0)),
+              null,
+              false,
+              false));
     }
     reports.updateLiveness(map);
     LoadModel load = new LoadModel(map, reports, actions, PlacementSettings.DEFAULT.balance());
@@ -58,10 +65,21 @@ final class RepairPlannerTest {
     return new ClusterMap(
         initial.clusterId(),
         initial.version(),
-        List.of(first.withState(ServerState.DRAINING), second, third, new ServerInfo(4, "a", "server4:7400")),
+        List.of(
+            first.withState(ServerState.DRAINING),
+            second,
+            third,
+            new ServerInfo(4, "a", "server4:7400")),
         List.of(
             new ShardInfo(
-                SHARD_ID, shard.firstSlot(), shard.endSlot(), List.of(1, 2, 3), 1, List.of(4), 1, 1)),
+                SHARD_ID,
+                shard.firstSlot(),
+                shard.endSlot(),
+                List.of(1, 2, 3),
+                1,
+                List.of(4),
+                1,
+                1)),
         List.of(2, 3, 4));
   }
 }
