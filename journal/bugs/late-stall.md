@@ -70,6 +70,9 @@ which raised its rate and ended its yielding. Deletions had nine times the rate 
 
 Replicas drop a partition in the same second, so all three also began a full merge in the same second. Its threshold is now a random 40 to 50% of garbage, instead of 50%. That was not timed by itself.
 
+Skipping merges also applied to `payments` at first, whose overwritten balances are a sixth of its bytes. Its store outgrows one step at the same moment on every replica, and each then
+merged over 2 GB. Now only a store that has deleted a range in the last five minutes skips merges. That was not timed by itself either.
+
 In the same VM `payments` at 160,000/s committed only 129,000 to 148,000/s. The vCPUs waited 413 s, so that run measured the host.
 
 ## Stalls now report themselves

@@ -82,6 +82,11 @@ final class BatchWriter {
     return true;
   }
 
+  /** Returns whether a range of stored keys was deleted since {@link #takeGarbageBytes}. */
+  boolean hasDeletedRange() {
+    return deletedBytes > 0;
+  }
+
   /** Returns and resets the estimated size of the values that puts and ranges have removed. */
   long takeGarbageBytes() {
     long byteCount = deletedBytes + filterAdder.takeOverwrittenBytes();

@@ -51,6 +51,9 @@ final class Compactor implements AutoCloseable {
   /** A smaller run holds little but range deletions, and costs reads almost nothing. */
   private static final long MIN_COUNTED_RUN_BYTES = 64 << 10;
 
+  /** A store counts as expiring for this long after a range deletion. Others never skip tiers. */
+  private static final Duration EXPIRY_DURATION = Duration.ofMinutes(5);
+
   private static final long MIN_GARBAGE_BYTES = 256 << 10;
   private static final Duration MIN_FULL_MERGE_INTERVAL = Duration.ofSeconds(10);
 
@@ -73,6 +76,7 @@ final class Compactor implements AutoCloseable {
   private final List<Job> jobs = new ArrayList<>();
   private final ArrayDeque<Reclaim> reclaims = new ArrayDeque<>();
   private volatile int maxLevel = RocksOptions.MAX_COMPATIBLE_LEVEL;
+  private volatile long expiryEndNanos = System.nanoTime();
   private volatile int runCount;
   private volatile long pendingBytes;
   private volatile boolean isOverloaded;
@@ -101,6 +105,11 @@ final class Compactor implements AutoCloseable {
   /** Reports that about {@code byteCount} in the table files are no longer needed. */
   void addGarbage(long byteCount) {
     reportedGarbageBytes.addAndGet(byteCount);
+  }
+
+  /** Reports that a range of users' keys, such as an expiry partition, has been deleted. */
+  void recordRangeDeletion() {
+    expiryEndNanos = System.nanoTime() + EXPIRY_DURATION.toNanos();
   }
 
   /** Frees the space of {@code range}, whose deletion is durable, once no view needs it. */
@@ -148,7 +157,9 @@ final class Compactor implements AutoCloseable {
       long oldestSequence = database.readOldestSnapshotSequence();
       long garbageBytes = estimateGarbageBytes(runs, oldestSequence);
       boolean skipsTiers =
-          planner.shouldSkipTiers(garbageBytes) && !database.getLimiter().isQuiet();
+          System.nanoTime() - expiryEndNanos < 0
+              && planner.shouldSkipTiers(garbageBytes)
+              && !database.getLimiter().isQuiet();
       if (jobs.isEmpty()) {
         startFullMergeIfDue(
             planner, oldestSequence, garbageBytes, skipsTiers && runCount >= untieredRunLimit);

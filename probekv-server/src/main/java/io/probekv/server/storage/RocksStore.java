@@ -208,6 +208,9 @@ final class RocksStore implements AutoCloseable {
   private void reportGarbage() {
     if (System.nanoTime() - nextGarbageReportNanos >= 0) {
       nextGarbageReportNanos = System.nanoTime() + GARBAGE_REPORT_INTERVAL.toNanos();
+      if (writer.hasDeletedRange()) {
+        compactor.recordRangeDeletion();
+      }
       long garbageBytes = writer.takeGarbageBytes();
       if (garbageBytes > 0) {
         flusher.addWaiter(MAX_FLUSH_DELAY, () -> compactor.addGarbage(garbageBytes));
