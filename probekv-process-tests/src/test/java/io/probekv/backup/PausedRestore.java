@@ -41,6 +41,23 @@ public final class PausedRestore implements RestoreRun.Source {
       Runnable whileHalfLoaded)
       throws IOException, InterruptedException {
     RestoreOptions options = new RestoreOptions("", Key.of(prefix), false, false);
+    runWithOptions(client, file, options, whileVerifying, whileHalfLoaded);
+  }
+
+  /** Continues an unfinished restore of all keys, as {@code restore --resume} does. */
+  public static void resumeRestore(ProbeKvClient client, Path file, Runnable whileHalfLoaded)
+      throws IOException, InterruptedException {
+    RestoreOptions options = new RestoreOptions("", Key.of(""), /* resumes= */ true, false);
+    runWithOptions(client, file, options, () -> {}, whileHalfLoaded);
+  }
+
+  private static void runWithOptions(
+      ProbeKvClient client,
+      Path file,
+      RestoreOptions options,
+      Runnable whileVerifying,
+      Runnable whileHalfLoaded)
+      throws IOException, InterruptedException {
     new RestoreRun(client, ClientOptions.DEFAULT, options, 0)
         .restoreBackup(
             new PausedRestore(client, file, options.prefix(), whileVerifying, whileHalfLoaded));

@@ -22,6 +22,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -184,6 +187,7 @@ final class RestoreProcessTest {
                 .assertExitCode(1)
                 .errors())
         .contains("incomplete restore");
+    assertThat(directory.resolve("partial.backup")).doesNotExist();
 
     assertThat(runRestore("--resume").assertExitCode(0).output()).contains("Restored 100 keys");
     assertClusterEqualsBackup();
@@ -203,6 +207,42 @@ final class RestoreProcessTest {
 
     assertThat(describeEntries()).hasSize(KEYS.size() - 1);
     client.write(List.of(createAdd(LAST_KEY, 100)));
+    assertClusterEqualsBackup();
+  }
+
+  @Test
+  void supersededRunDoesNotDisturbItsRunningSuccessor() throws Exception {
+    CompletableFuture<Boolean> successorPause = new CompletableFuture<>();
+    CompletableFuture<Boolean> earlierRunEnd = new CompletableFuture<>();
+    FutureTask<Boolean> successor =
+        new FutureTask<>(
+            () -> {
+              PausedRestore.resumeRestore(
+                  client,
+                  backupFile,
+                  () -> {
+                    successorPause.complete(true);
+                    earlierRunEnd.join();
+                  });
+              return true;
+            });
+    try {
+      assertThatThrownBy(
+              () ->
+                  runPausedRestore(
+                      "",
+                      () -> {
+                        new Thread(successor).start();
+                        successorPause.orTimeout(1, TimeUnit.MINUTES).join();
+                      }))
+          .hasMessageContaining("another run has resumed or ended");
+      assertThat(readBalance(LAST_KEY)).isZero();
+      assertWritesRefused();
+    } finally {
+      earlierRunEnd.complete(true);
+    }
+
+    assertThat(successor.get()).isTrue();
     assertClusterEqualsBackup();
   }
 
