@@ -31,7 +31,7 @@ final class JobClient {
     this.messages = messages;
   }
 
-  /** Starts a job, or joins an equal one, and returns its message of success. */
+  /** Starts a job, or joins an equal running one, and returns its message of success. */
   String runJob(BackupJob.Spec spec) throws InterruptedException {
     long id = new SecureRandom().nextLong() | 1;
     BackupJob job = sendRequest(new ClusterRequest.StartBackupJob(id, spec)).get(0);
@@ -69,11 +69,6 @@ final class JobClient {
     if (job.status().state() == BackupJob.State.FAILED) {
       throw new IllegalStateException(job.status().message());
     }
-    // Otherwise the next equal command would get this result.
-    if (job.spec().kind() != BackupJob.Kind.CONTINUOUS_BACKUP) {
-      OutageRetries.retryUntilAvailable(
-          () -> sendRequest(new ClusterRequest.ForgetBackupJob(id)), messages);
-    }
     return job.status().message();
   }
 
@@ -85,10 +80,7 @@ final class JobClient {
           OutageRetries.retryUntilAvailable(this::listJobs, messages).stream()
               .filter(listed -> listed.id() == id)
               .findAny()
-              .orElseThrow(
-                  () ->
-                      new IllegalStateException(
-                          "another command has taken the job's result, or the cluster has lost the job"));
+              .orElseThrow(() -> new IllegalStateException("the cluster no longer lists the job"));
       savedTimestamp = job.status().savedTimestamp();
       if (job.hasEnded()) {
         return job;

@@ -8,10 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Work on one backup in an object store. The placement group records it, and the server that leads
  * that group coordinates it.
- *
- * @param endTimestamp 0 until it has ended
  */
-public record BackupJob(@Fixed long id, Spec spec, Status status, long endTimestamp) {
+public record BackupJob(@Fixed long id, Spec spec, Status status) {
   /** Counts the jobs that have failed. */
   public static final String FAILED_METRIC = "probekv.backup.jobs.failed";
 
@@ -87,8 +85,8 @@ public record BackupJob(@Fixed long id, Spec spec, Status status, long endTimest
    */
   public record Status(State state, String message, long savedTimestamp) {}
 
-  public BackupJob withStatus(Status newStatus, long newEndTimestamp) {
-    return new BackupJob(id, spec, newStatus, newEndTimestamp);
+  public BackupJob withStatus(Status newStatus) {
+    return new BackupJob(id, spec, newStatus);
   }
 
   public boolean hasEnded() {

@@ -191,11 +191,6 @@ public sealed interface ClusterRequest extends Request {
   @Since(ClusterVersions.THIRD)
   record StopBackupJob(@Fixed long id) implements BackupJobRequest {}
 
-  /** Removes a job that has ended. */
-  @Tag(62)
-  @Since(ClusterVersions.THIRD)
-  record ForgetBackupJob(@Fixed long id) implements BackupJobRequest {}
-
   /**
    * Has the receiver process those of {@code rangeIndexes} that it has not begun, or end {@code
    * task} if there are none. The reply is {@link ClusterReply.RangeProgress}. The task also ends

@@ -22,9 +22,6 @@ public final class BackupJobTable {
   private static final int MAX_RUNNING_COUNT = 8;
   private static final int MAX_COUNT = 32;
 
-  /** For this long, a repeated command gets the result that an interrupted one has missed. */
-  private static final long RESULT_LIFETIME_MICROS = 3_600_000_000L;
-
   private final Loop loop;
   private final PlacementGroup group;
   private final Map<Long, Status> progressById = new HashMap<>();
@@ -45,7 +42,7 @@ public final class BackupJobTable {
         if (status.state() == State.FAILED && job.status().state() == State.RUNNING) {
           loop.getMeters().counter(BackupJob.FAILED_METRIC).increment();
         }
-        replaceJob(job, job.withStatus(status, group.getClock().readTimeMicros()), () -> {});
+        replaceJob(job, job.withStatus(status), () -> {});
       }
     }
     return listRunningJobs();
@@ -59,13 +56,7 @@ public final class BackupJobTable {
     if (request instanceof ClusterRequest.StopBackupJob stop) {
       BackupJob job = findJob(stop.id());
       if (job != null && job.status().state() == State.RUNNING) {
-        replaceJob(job, job.withStatus(new Status(State.STOPPING, "", 0), 0), retry);
-        return null;
-      }
-    } else if (request instanceof ClusterRequest.ForgetBackupJob forget) {
-      BackupJob job = findJob(forget.id());
-      if (job != null && job.hasEnded()) {
-        replaceJob(job, null, retry);
+        replaceJob(job, job.withStatus(new Status(State.STOPPING, "", 0)), retry);
         return null;
       }
     }
@@ -77,7 +68,7 @@ public final class BackupJobTable {
     BackupJob.Spec spec = start.spec();
     String problem = spec.findProblem();
     for (BackupJob job : group.getBackupJobs()) {
-      if (job.id() == start.id() || (job.spec().hasSameResult(spec) && canJoin(job))) {
+      if (job.id() == start.id() || canJoin(job, spec)) {
         return new ClusterReply.BackupJobs(List.of(addProgress(job)));
       }
       if (!job.hasEnded() && conflicts(job.spec(), spec)) {
@@ -100,16 +91,13 @@ public final class BackupJobTable {
         group.getBackupJobs().size() < MAX_COUNT
             ? null
             : group.getBackupJobs().stream().filter(BackupJob::hasEnded).findFirst().orElseThrow();
-    replaceJob(oldest, new BackupJob(start.id(), spec, new Status(State.RUNNING, "", 0), 0), retry);
+    replaceJob(oldest, new BackupJob(start.id(), spec, new Status(State.RUNNING, "", 0)), retry);
     return null;
   }
 
-  private boolean canJoin(BackupJob job) {
-    return job.status().state() == State.RUNNING
-        || (job.status().state() == State.SUCCEEDED
-            && (job.spec().kind() == BackupJob.Kind.BACKUP
-                || job.spec().kind() == BackupJob.Kind.RESTORE)
-            && group.getClock().readTimeMicros() - job.endTimestamp() < RESULT_LIFETIME_MICROS);
+  /** The result of an ended job may be false by now: its objects or keys may have been deleted. */
+  private static boolean canJoin(BackupJob job, BackupJob.Spec spec) {
+    return job.status().state() == State.RUNNING && job.spec().hasSameResult(spec);
   }
 
   private static boolean conflicts(BackupJob.Spec running, BackupJob.Spec added) {
@@ -123,7 +111,7 @@ public final class BackupJobTable {
     return progress == null || job.hasEnded()
         ? job
         : job.withStatus(
-            new Status(job.status().state(), progress.message(), progress.savedTimestamp()), 0);
+            new Status(job.status().state(), progress.message(), progress.savedTimestamp()));
   }
 
   private List<BackupJob> listRunningJobs() {
