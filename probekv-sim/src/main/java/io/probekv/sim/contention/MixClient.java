@@ -54,6 +54,22 @@ final class MixClient {
     return result;
   }
 
+  /**
+   * Locks each of {@code keys} in a transaction of its own, which ends after {@code durationMs}.
+   */
+  void holdLocks(List<Key> keys, int durationMs) {
+    for (Key key : keys) {
+      SimTransaction transaction =
+          simulator.drawElement(connections).beginTransaction(new TxnOptions(false, 0, 0, ""));
+      var unused = transaction.readForUpdate(key);
+      simulator.scheduleMs(
+          durationMs,
+          () -> {
+            var unusedCommit = transaction.commit();
+          });
+    }
+  }
+
   private static CompletableFuture<Boolean> runManagedStep(
       AsyncTransaction transaction, Plan plan, int index) {
     if (index == plan.steps().size()) {

@@ -91,6 +91,23 @@ public final class MixCommand implements Runnable {
   Map<Integer, Integer> pausesMsBySecond = Map.of();
 
   @Option(
+      names = "--change-hop",
+      split = ",",
+      paramLabel = "SECOND=MICROS",
+      description = "Set the one-way delay of all links at the start of a second.")
+  Map<Integer, Integer> hopMicrosBySecond = Map.of();
+
+  @Option(
+      names = "--stall",
+      split = ",",
+      paramLabel = "SECOND=MS",
+      description = "Let idle transactions hold accounts from the start of a second.")
+  Map<Integer, Integer> stallsMsBySecond = Map.of();
+
+  @Option(names = "--stalled-share", description = "The share of the accounts that they hold.")
+  double stalledShare = 1;
+
+  @Option(
       names = "--steal-share",
       description =
           "The share of time for which each server pauses, 5 ms at a time on average. It shortens --pause.")
@@ -104,10 +121,15 @@ public final class MixCommand implements Runnable {
   @Override
   public void run() {
     System.out.println("offered committed p50 ms p99 ms failed large max ms  aborts");
-    measureSeconds().forEach(System.out::println);
+    measureSeconds(System.out::println);
   }
 
   List<Second> measureSeconds() {
+    measureSeconds(second -> {});
+    return seconds;
+  }
+
+  private void measureSeconds(Consumer<Second> onSecondEnded) {
     SimCluster cluster =
         SimCluster.startCluster(
             seed, new SimCluster.Settings(serverCount, shardCount).withoutBalancing());
@@ -126,11 +148,20 @@ public final class MixCommand implements Runnable {
         process.pause();
         simulator.scheduleMs(pauseMs, process::resume);
       }
+      Integer delayMicros = hopMicrosBySecond.get(seconds.size());
+      if (delayMicros != null) {
+        cluster.getNetwork().setConditions(NetworkConditions.createReliable(delayMicros));
+        cluster.getNetwork().setClientDelayMicros(delayMicros);
+      }
+      Integer stallMs = stallsMsBySecond.get(seconds.size());
+      if (stallMs != null) {
+        client.holdLocks(mix.listAccounts(stalledShare), stallMs);
+      }
       seconds.add(new Second(rate));
       arrivals.setRate(rate);
       simulator.runForMs(1000);
+      onSecondEnded.accept(getSecond());
     }
-    return seconds;
   }
 
   private void startPlan(Simulator simulator, MixClient client) {

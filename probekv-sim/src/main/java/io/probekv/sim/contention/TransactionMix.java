@@ -62,6 +62,11 @@ final class TransactionMix {
   @Option(names = "--record", description = "Small transactions first lock an idempotency record.")
   boolean locksRecord;
 
+  @Option(
+      names = "--record-with-account",
+      description = "They lock that record together with their first account, as payments do.")
+  boolean locksRecordWithAccount;
+
   private @Nullable WeightedSampler sampler;
 
   Plan drawPlan(RandomGenerator random) {
@@ -84,12 +89,25 @@ final class TransactionMix {
       keys.addAll(drawAccounts(indexes, random.nextInt(minKeyCount, maxKeyCount + 1)));
     }
     if (locksRecord) {
-      keys.add(0, Key.of("{" + keys.get(0) + "}:record:" + random.nextLong()));
+      keys.add(0, drawRecordKey(keys.get(0), random));
     }
-    return new Plan(
-        SMALL_LABEL,
-        readsShared,
-        readsAtOnce ? List.of(keys) : keys.stream().map(List::of).toList());
+    List<List<Key>> steps =
+        new ArrayList<>(readsAtOnce ? List.of(keys) : keys.stream().map(List::of).toList());
+    if (locksRecordWithAccount) {
+      List<Key> firstKeys = new ArrayList<>(steps.get(0));
+      firstKeys.add(drawRecordKey(keys.get(0), random));
+      steps.set(0, firstKeys);
+    }
+    return new Plan(SMALL_LABEL, readsShared, steps);
+  }
+
+  /** Returns {@code share} of the accounts. */
+  List<Key> listAccounts(double share) {
+    return drawAccounts(IntStream.range(0, accountCount), (int) (share * accountCount));
+  }
+
+  private static Key drawRecordKey(Key account, RandomGenerator random) {
+    return Key.of("{" + account + "}:record:" + random.nextLong());
   }
 
   private static List<Key> drawAccounts(IntStream indexes, int count) {

@@ -30,6 +30,27 @@ class MixRecoveryTest {
         .isLessThan(2 * seconds.get(1).getPercentileMs(50));
   }
 
+  /** Every wallet has a long queue when the stall ends, so no waiter has a permit. */
+  @Test
+  void groupTransfersRecoverFromLongQueuesOnAllWallets() {
+    command.mix.accountCount = 400;
+    command.mix.locksRecordWithAccount = true;
+    command.hopMicros = 6000;
+    command.clientHopMicros = 6000;
+    command.rates = Collections.nCopies(30, 320);
+    command.stallsMsBySecond = Map.of(0, 20_000);
+
+    List<MixCommand.Second> seconds = command.measureSeconds();
+
+    assertThat(seconds.subList(28, 30))
+        .allSatisfy(
+            second -> {
+              assertThat(second.failureCount).isZero();
+              assertThat(second.getCommitCount()).isGreaterThan(250);
+              assertThat(second.getPercentileMs(99)).isLessThan(500);
+            });
+  }
+
   @Test
   void excessOfAnOverloadedMerchantIsRefusedInsteadOfRetried() {
     command.mix.runsCheckouts = true;

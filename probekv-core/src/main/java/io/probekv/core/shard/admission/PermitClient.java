@@ -6,6 +6,7 @@ import io.probekv.core.flow.KeyPermitLimit;
 import io.probekv.core.flow.LargePermitLimit;
 import io.probekv.core.flow.PermitPool;
 import io.probekv.core.lock.Lock;
+import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.shard.leader.LeaderContext;
@@ -31,15 +32,17 @@ import org.jspecify.annotations.Nullable;
  * waiting.
  */
 public final class PermitClient {
-  /** Receives the end of each deferral. */
+  /** Finds transactions, and receives the end of each deferral. */
   public interface Listener {
+    @Nullable LockOwner findOwner(TxnId txnId);
+
     void onCallAdmitted(ShardMessage.Acquire call);
 
     void onCallRefused(ShardMessage.Acquire call, Key congestedKey);
   }
 
   /**
-   * Further back, a request returns its permit: the queue already admits one transaction at a time.
+   * Further back, a request waits without a permit, so that one key's queue cannot take them all.
    */
   static final int MAX_QUEUE_LENGTH_WITH_PERMIT = 4;
 
@@ -77,8 +80,11 @@ public final class PermitClient {
     final int poolShardId;
     final boolean isLarge;
 
-    /** The time of its deferral, and then of its admission. */
+    /** The time of its deferral, then of its admission, and then of its lock's grant. */
     long sinceMs;
+
+    /** Whether a round of renewals has seen that it holds {@link #key}. */
+    boolean hasLock;
 
     int conflictSample = PermitMessage.NO_SAMPLE;
 
@@ -127,6 +133,10 @@ public final class PermitClient {
   private final PermitPool ownLargePool;
   private final Map<TxnId, Requester> deferred = new LinkedHashMap<>();
   private final Map<TxnId, Requester> admitted = new LinkedHashMap<>();
+
+  /** The transactions that were admitted without a permit. Each takes one once it has its lock. */
+  private final Map<TxnId, Requester> exempt = new LinkedHashMap<>();
+
   private int unansweredRoundCount;
   private int longQueueCount;
   private long poolFullUntilMs;
@@ -275,9 +285,15 @@ public final class PermitClient {
   public void admitWithoutPermit(TxnId txnId) {
     Requester requester = deferred.get(txnId);
     if (requester != null) {
-      releasePermit(txnId);
+      exemptRequester(requester);
       listener.onCallAdmitted(requester.getDeferredCall());
     }
+  }
+
+  /** Returns whether this shard has a permit for {@code txnId}, and still renews it. */
+  public boolean hasPermit(TxnId txnId) {
+    Requester requester = admitted.get(txnId);
+    return requester != null && loop.getMonotonicMs() - requester.sinceMs < MAX_RENEWAL_MS;
   }
 
   public boolean hasDeferredCalls() {
@@ -303,6 +319,9 @@ public final class PermitClient {
     }
     if (!deferred.isEmpty()) {
       sendRelease(deferred.remove(txnId));
+    }
+    if (!exempt.isEmpty()) {
+      exempt.remove(txnId);
     }
   }
 
@@ -346,6 +365,7 @@ public final class PermitClient {
         sendRequest(requester);
       }
     }
+    countLockHolders(nowMs);
     for (Requester requester : admitted.values()) {
       long elapsedMs = nowMs - requester.sinceMs;
       // The pool of large transactions may have one permit, which an idle holder must not keep.
@@ -354,6 +374,38 @@ public final class PermitClient {
           && elapsedMs < MAX_RENEWAL_MS) {
         sendToPool(createRequest(requester, true));
       }
+    }
+  }
+
+  /**
+   * Starts the renewals of each transaction that has got its lock, also beyond the pool's limit.
+   * Otherwise long queues on many keys would supply lock holders while the pool is empty. A key
+   * that is handed over quickly costs at most one permit in a round.
+   */
+  private void countLockHolders(long nowMs) {
+    for (Requester requester : exempt.values()) {
+      if (holdsKey(requester) && !deferred.containsKey(requester.txnId)) {
+        admitted.putIfAbsent(requester.txnId, requester);
+      }
+    }
+    for (Requester requester : admitted.values()) {
+      exempt.remove(requester.txnId);
+      if (!requester.hasLock && !requester.isLarge && holdsKey(requester)) {
+        requester.hasLock = true;
+        requester.sinceMs = nowMs;
+      }
+    }
+  }
+
+  private boolean holdsKey(Requester requester) {
+    LockOwner owner = listener.findOwner(requester.txnId);
+    return owner != null && table.getHeldMode(owner, requester.key) != null;
+  }
+
+  private void exemptRequester(Requester requester) {
+    releasePermit(requester.txnId);
+    if (!requester.isLarge) {
+      exempt.put(requester.txnId, requester);
     }
   }
 
@@ -435,6 +487,8 @@ public final class PermitClient {
     if (countSerialWaiters(requester) < MAX_QUEUE_LENGTH_WITH_PERMIT) {
       admitted.put(requester.txnId, requester);
       sendToPool(createRequest(requester, true));
+    } else {
+      exempt.put(requester.txnId, requester);
     }
   }
 
@@ -448,8 +502,9 @@ public final class PermitClient {
       return;
     }
     Lock lock = table.findLock(requester.key);
-    if (countSerialWaiters(requester) > MAX_QUEUE_LENGTH_WITH_PERMIT) {
-      releasePermit(txnId);
+    if (countSerialWaiters(requester) > MAX_QUEUE_LENGTH_WITH_PERMIT
+        && admitted.containsKey(txnId)) {
+      exemptRequester(requester);
     } else {
       requester.conflictSample =
           lock == null ? 0 : lock.listBlockedHolders(MAX_CONFLICT_SAMPLE).size();

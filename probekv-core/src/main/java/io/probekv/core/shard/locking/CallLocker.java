@@ -203,27 +203,35 @@ public final class CallLocker {
   }
 
   /**
-   * A commit's add is exempt, because it is granted together with the other adds and holds the key
-   * for no client's round trip. So is a transaction with only private locks, whose retry would join
-   * the same queue.
+   * Aborts the lock holders that have waited for {@code key} for {@code minWaitMs}. A commit's add
+   * is exempt, because it is granted together with the other adds and holds the key for no client's
+   * round trip.
+   *
+   * <p>A transaction with only private locks is refused instead, and only if it has no permit and
+   * the queue is stalled. Such waiters would take each key that becomes free, and then block.
    */
-  void abortWaitingHolders(Key key, long minWaitMs) {
+  void endLongWaits(Key key, long minWaitMs) {
     Lock lock = table.findLock(key);
     if (lock == null) {
       return;
     }
     long nowMs = context.loop.getMonotonicMs();
+    boolean isStalled =
+        !lock.hasHandoverSince((nowMs - context.environment.flow.slowLockWaitMs()) * 1000);
     for (Waiter waiter : List.copyOf(lock.getWaiters())) {
       ShardTransaction transaction = (ShardTransaction) waiter.getOwner();
       CallWait wait = transaction.findWait(waiter.getWaitId());
-      if (wait != null
-          && wait.call instanceof ShardMessage.Acquire call
-          && !call.options().first()
-          && !transaction.isStarting(call.waitId())
-          && call.reservedAdd() == null
-          && nowMs - (wait.deadlineMs - call.options().timeoutMs()) >= minWaitMs) {
-        failTransaction(
-            transaction, ErrorCode.ABORTED, "ended a long wait for the overloaded key " + key);
+      if (wait == null
+          || !(wait.call instanceof ShardMessage.Acquire call)
+          || call.reservedAdd() != null
+          || nowMs - (wait.deadlineMs - call.options().timeoutMs()) < minWaitMs) {
+        continue;
+      }
+      String reason = "ended a long wait for the overloaded key " + key;
+      if (!call.options().first() && !transaction.isStarting(call.waitId())) {
+        failTransaction(transaction, ErrorCode.ABORTED, reason);
+      } else if (isStalled && !admission.getPermits().hasPermit(call.txnId())) {
+        failTransaction(transaction, ErrorCode.OVERLOADED, reason);
       }
     }
   }
