@@ -1,0 +1,184 @@
+// One connection. No other module uses ioredis, whose own reconnections and resends stay off.
+
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import type { ConnectionOptions, TLSSocket } from "node:tls";
+import { Redis } from "ioredis";
+import { parseError, ProbeKvError } from "./errors.js";
+import type { Argument } from "./operations.js";
+
+export type Command = readonly [name: string, ...rest: Argument[]];
+
+/** The cluster's authority, and either a user's certificate and key or its name and password. */
+export interface Credentials {
+  caFile: string;
+  certificateFile?: string;
+  keyFile?: string;
+  user?: string;
+  password?: string;
+}
+
+/** Uses the certificate in a user's directory of `probekv certs`. */
+export function getDirectoryCredentials(directory: string): Credentials {
+  const [caFile, certificateFile, keyFile] = ["ca.crt", "tls.crt", "tls.key"].map((name) => join(directory, name));
+  return { caFile, certificateFile, keyFile };
+}
+
+export function readTlsOptions({ caFile, certificateFile, keyFile }: Credentials): ConnectionOptions {
+  const [ca, cert, key] = [caFile, certificateFile, keyFile].map((path) => path && readFileSync(path));
+  return { ca, cert, key, minVersion: "TLSv1.3" };
+}
+
+export interface ConnectionSettings {
+  credentials?: Credentials;
+  failoverTimeoutMs: number;
+}
+
+export interface ConnectionOwner {
+  readonly host: string;
+  readonly port: number;
+  /** The connection has waited for a reply for half of the failover timeout. */
+  handleSilence(): void;
+  handleFailure(): void;
+}
+
+export class Connection {
+  isOpen = true;
+  readonly #redis: Redis;
+  readonly #ready: Promise<void>;
+  readonly #silenceTimer: NodeJS.Timeout;
+  #isReady = false;
+  #isCorked = false;
+  #pendingCount = 0;
+  #replyCount = 0;
+  /** The reply count at the last tick, or -1 if no command was pending. */
+  #previousReplyCount = -1;
+  #closeCause = "it was closed";
+
+  constructor(
+    private readonly owner: ConnectionOwner,
+    { credentials, failoverTimeoutMs }: ConnectionSettings,
+  ) {
+    this.#redis = new Redis(owner.port, owner.host, {
+      tls: credentials && readTlsOptions(credentials),
+      lazyConnect: true,
+      connectTimeout: 2 * failoverTimeoutMs,
+      disconnectTimeout: 0,
+      retryStrategy: null,
+      enableOfflineQueue: false,
+      enableReadyCheck: false,
+      disableClientInfo: true,
+    });
+    this.#redis.on("error", (error) => (this.#closeCause = this.isOpen ? error.message : this.#closeCause));
+    this.#redis.on("end", () => this.#fail());
+    this.#silenceTimer = setInterval(() => this.#checkSilence(), failoverTimeoutMs / 2).unref();
+    this.#ready = this.#connect(credentials, 2 * failoverTimeoutMs);
+    // sendCommand reports the failure.
+    this.#ready.catch(() => {});
+  }
+
+  /** Resolves to the reply. Without one, it rejects with OUTCOME_UNKNOWN if the command may have been sent. */
+  async sendCommand(command: Command, timeoutMs: number): Promise<unknown> {
+    if (!this.#isReady) {
+      await this.#ready;
+    }
+    if (!this.isOpen) {
+      throw this.#createError("UNAVAILABLE");
+    }
+    return this.#writeCommand(command, timeoutMs);
+  }
+
+  hasPendingCommands(): boolean {
+    return this.#pendingCount > 0;
+  }
+
+  /** The server rolls back the transactions of a closed connection. */
+  close(cause = this.#closeCause): void {
+    if (this.isOpen) {
+      this.isOpen = false;
+      this.#closeCause = cause;
+      clearInterval(this.#silenceTimer);
+      if (this.#redis.status !== "end") {
+        this.#redis.disconnect();
+      }
+    }
+  }
+
+  async #connect(credentials: Credentials | undefined, timeoutMs: number): Promise<void> {
+    try {
+      await this.#redis.connect();
+      if (credentials?.password !== undefined) {
+        await this.#writeCommand(["AUTH", credentials.user ?? "default", credentials.password], timeoutMs);
+      }
+      this.#isReady = true;
+    } catch (error) {
+      this.#fail();
+      if (error instanceof ProbeKvError && error.code === "ERR") {
+        throw error;
+      }
+      const isUntrusted = Boolean((this.#redis.stream as TLSSocket | undefined)?.authorizationError);
+      throw this.#createError(isUntrusted ? "ERR" : "UNAVAILABLE");
+    }
+  }
+
+  #writeCommand(command: Command, timeoutMs: number): Promise<unknown> {
+    this.#corkUntilTurnEnds();
+    this.#pendingCount++;
+    const initialReplyCount = this.#replyCount;
+    return new Promise((resolve, reject) => {
+      const timer = setTimeout(() => {
+        reject(this.#createError("OUTCOME_UNKNOWN", "no reply before the timeout"));
+        // A short deadline says nothing about the other commands of a shared connection.
+        if (this.#pendingCount === 1 || (this.#replyCount === initialReplyCount && timeoutMs >= 10_000)) {
+          this.close("no reply before the timeout");
+        }
+      }, timeoutMs);
+      const settleCommand = (): void => {
+        clearTimeout(timer);
+        this.#pendingCount--;
+        this.#replyCount++;
+      };
+      this.#redis.callBuffer(command[0], command.slice(1)).then(
+        (reply) => {
+          settleCommand();
+          resolve(reply);
+        },
+        (error: Error) => {
+          settleCommand();
+          reject(error.name === "ReplyError" ? parseError(error.message) : this.#createError("OUTCOME_UNKNOWN"));
+        },
+      );
+    });
+  }
+
+  /** Sends the commands of one turn with one system call. */
+  #corkUntilTurnEnds(): void {
+    if (!this.#isCorked) {
+      const { stream } = this.#redis;
+      this.#isCorked = true;
+      stream.cork();
+      process.nextTick(() => {
+        this.#isCorked = false;
+        stream.uncork();
+      });
+    }
+  }
+
+  #checkSilence(): void {
+    if (this.#pendingCount > 0 && this.#replyCount === this.#previousReplyCount) {
+      this.owner.handleSilence();
+    }
+    this.#previousReplyCount = this.#pendingCount > 0 ? this.#replyCount : -1;
+  }
+
+  #fail(): void {
+    if (this.isOpen) {
+      this.close();
+      this.owner.handleFailure();
+    }
+  }
+
+  #createError(code: "ERR" | "UNAVAILABLE" | "OUTCOME_UNKNOWN", cause = this.#closeCause): ProbeKvError {
+    return new ProbeKvError(code, `the connection to ${this.owner.host}:${this.owner.port} failed: ${cause}`);
+  }
+}

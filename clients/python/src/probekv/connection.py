@@ -1,0 +1,154 @@
+"""The connections to one server. No other module uses redis-py, whose own retries stay off."""
+
+import os
+import socket
+import ssl
+import threading
+import time
+from collections import deque
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Self
+
+import redis
+
+from .errors import ErrorCode, ProbeKvError, parse_error
+
+AVOIDANCE_SECONDS = 5.0
+
+
+@dataclass(frozen=True, kw_only=True)
+class Credentials:
+    """The cluster's authority, and either a user's certificate and key or its name and password."""
+
+    ca_file: str | Path
+    certificate_file: str | Path | None = None
+    key_file: str | Path | None = None
+    user: str | None = None
+    password: str | None = field(default=None, repr=False)
+
+    @classmethod
+    def from_directory(cls, directory: str | Path) -> Self:
+        """Uses the certificate in a user's directory of `probekv certs`."""
+        path = Path(directory)
+        return cls(ca_file=path / "ca.crt", certificate_file=path / "tls.crt", key_file=path / "tls.key")
+
+    def create_context(self) -> ssl.SSLContext:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.load_verify_locations(self.ca_file)
+        if self.certificate_file:
+            context.load_cert_chain(self.certificate_file, self.key_file)
+        return context
+
+
+class Connection(redis.Connection):
+    """Unlike redis.SSLConnection, it trusts only the cluster's authority."""
+
+    def __init__(self, host: str, port: int, credentials: Credentials | None, timeout_seconds: float) -> None:
+        user, password = (credentials.user, credentials.password) if credentials else (None, None)
+        super().__init__(host, port, socket_timeout=timeout_seconds, username=user, password=password)
+        self._credentials = credentials
+
+    def _connect(self) -> socket.socket:
+        context = self._credentials.create_context() if self._credentials else None
+        plain_socket: socket.socket = super()._connect()
+        return context.wrap_socket(plain_socket, server_hostname=self.host) if context else plain_socket
+
+
+class Server:
+    """Lends each connection to one attempt at a time, so that a lock wait delays no other call."""
+
+    def __init__(self, host: str, port: int, credentials: Credentials | None, failover_timeout_seconds: float) -> None:
+        self._host, self._port = host, port
+        self._credentials = credentials
+        self._failover_timeout = failover_timeout_seconds
+        self._idle_connections: deque[Connection] = deque()
+        self._probe_lock = threading.Lock()
+        self._probe_expiry = 0.0
+        self._is_responsive = True
+        self._avoidance_expiry = 0.0
+
+    def is_avoided(self) -> bool:
+        return time.monotonic() < self._avoidance_expiry
+
+    def acquire_connection(self) -> Connection:
+        with suppress(IndexError):
+            # A forked process must not use its parent's sockets.
+            while (connection := self._idle_connections.pop()).pid != os.getpid():
+                connection.disconnect()
+            return connection
+        connection = Connection(self._host, self._port, self._credentials, 2 * self._failover_timeout)
+        try:
+            connection.connect()
+        except redis.RedisError as error:
+            is_refused = isinstance(error, redis.AuthenticationError | redis.ResponseError) or isinstance(
+                error.__context__, ssl.SSLCertVerificationError
+            )
+            raise self._record_failure(ErrorCode.ERR if is_refused else ErrorCode.UNAVAILABLE, error) from None
+        return connection
+
+    def release_connection(self, connection: Connection) -> None:
+        if connection._get_socket():
+            self._idle_connections.append(connection)
+
+    def close_idle_connections(self) -> None:
+        with suppress(IndexError):
+            while True:
+                self._idle_connections.pop().disconnect()
+
+    def call_command(self, command: Sequence[bytes], timeout_seconds: float, *, probes: bool = True) -> Any:
+        connection = self.acquire_connection()
+        try:
+            return self.send_command(connection, command, timeout_seconds, probes=probes)
+        finally:
+            self.release_connection(connection)
+
+    def send_command(
+        self, connection: Connection, command: Sequence[bytes], timeout_seconds: float, *, probes: bool = True
+    ) -> Any:
+        """Returns the reply. Without one, it closes connection and raises OUTCOME_UNKNOWN."""
+        try:
+            connection.send_command(*command)
+            self._wait_for_reply(connection, time.monotonic() + timeout_seconds, probes)
+            return connection.read_response()
+        except redis.ResponseError as error:
+            # redis-py moves the code ERR from the message to status_code.
+            raise parse_error(f"{error.status_code} {error}" if error.status_code else str(error)) from None
+        except redis.AuthenticationError as error:
+            raise ProbeKvError(ErrorCode.ERR, str(error)) from None
+        except redis.RedisError as error:
+            connection.disconnect()
+            raise self._record_failure(ErrorCode.OUTCOME_UNKNOWN, error) from None
+        except BaseException:
+            # The next command would otherwise get this one's reply.
+            connection.disconnect()
+            raise
+
+    def _wait_for_reply(self, connection: Connection, deadline: float, probes: bool) -> None:
+        """A lock wait and an unresponsive server both delay a reply. A PING on another connection tells them apart."""
+        while not connection.can_read(max(0, min(self._failover_timeout / 2, deadline - time.monotonic()))):
+            remaining_seconds = deadline - time.monotonic()
+            if remaining_seconds <= 0:
+                raise redis.TimeoutError("no reply before the timeout")
+            if probes and remaining_seconds > self._failover_timeout and not self._probe_server():
+                if connection.can_read(0):
+                    return
+                raise redis.TimeoutError(f"no reply to PING within {self._failover_timeout} s")
+
+    def _probe_server(self) -> bool:
+        with self._probe_lock:
+            if time.monotonic() >= self._probe_expiry:
+                self._is_responsive = False
+                with suppress(ProbeKvError):
+                    self.call_command([b"PING"], self._failover_timeout, probes=False)
+                    self._is_responsive = True
+                self._probe_expiry = time.monotonic() + self._failover_timeout / 2
+            return self._is_responsive
+
+    def _record_failure(self, code: ErrorCode, cause: Exception) -> ProbeKvError:
+        self._avoidance_expiry = time.monotonic() + AVOIDANCE_SECONDS
+        self.close_idle_connections()
+        return ProbeKvError(code, f"the connection to {self._host}:{self._port} failed: {cause}")

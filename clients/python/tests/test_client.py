@@ -1,0 +1,207 @@
+"""Tests the installed package on a server with TLS. checks.packages sets the PROBEKV_ variables."""
+
+import os
+import subprocess
+import threading
+import time
+import unittest
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from probekv import Client, Credentials, Operations, Outcome, ProbeKvError, ScanBounds, TransactionOptions, divide_slots
+
+ADDRESS = os.environ["PROBEKV_RESP_ADDRESS"]
+USERS = Path(os.environ["PROBEKV_USERS"])
+# It has a RESP frame, a keyword and the suffix of an error.
+TEXT = "\ufeffçà 支付 🙂\r\n*1\r\n$4\r\nQUIT\r\n DEL x (operation 7)"
+
+
+def create_client(credentials):
+    return Client(ADDRESS, credentials=credentials, failover_timeout_seconds=60)
+
+
+class ClientTest(unittest.TestCase):
+    def setUp(self):
+        self.client = self.enterContext(create_client(Credentials.from_directory(USERS / "writer")))
+        self.tag = f"{{{uuid.uuid4()}}}"
+        self.balance, self.payment = f"{self.tag}:balance", f"{self.tag}:payment"
+
+    @contextmanager
+    def expect_error(self, code):
+        with self.assertRaises(ProbeKvError) as caught:
+            yield caught
+        self.assertEqual(caught.exception.code, code, caught.exception)
+
+    def write(self, operations):
+        self.client.execute(f"record:{uuid.uuid4()}", operations)
+
+    def test_execute_returns_the_first_result_to_a_rebuilt_repeat(self):
+        options = TransactionOptions(digest="5", record_expiry=datetime.now(UTC) + timedelta(days=1), trace_id="t")
+        for result in (TEXT, "second"):
+            operations = Operations().add(self.balance, 5).put(self.tag, result)
+            self.assertEqual(self.client.execute(self.payment, operations, options, result=result), TEXT)
+        self.assertEqual(self.client.get_all([self.balance, self.tag]), ["5", TEXT])
+        self.assertEqual(self.client.get_outcome(self.payment), "COMMITTED")
+        with self.expect_error("IDEMPOTENCY_MISMATCH"):
+            self.client.execute(self.payment, operations, TransactionOptions(digest="6"))
+
+    def test_decline_names_its_operation_and_is_final(self):
+        operations = Operations().if_absent(self.tag).add(self.balance + TEXT, -5, floor=0)
+        for _ in range(2):
+            with self.expect_error("CONDITION_FAILED") as caught:
+                self.client.execute(self.payment, operations)
+            self.assertEqual(caught.exception.operation_index, 1)
+            self.write(Operations().add(self.balance + TEXT, 100))
+        self.assertEqual(self.client.get_outcome(self.payment), "DECLINED")
+
+    def test_expired_request_is_not_retried(self):
+        options = TransactionOptions(record_expiry=datetime(2020, 1, 1, tzinfo=UTC))
+        with self.expect_error("OUTCOME_UNKNOWN") as caught:
+            self.client.execute(self.payment, Operations().add(self.balance, 1), options)
+        self.assertTrue(caught.exception.is_permanent)
+        with self.expect_error("OUTCOME_UNKNOWN") as caught:
+            self.client.run_idempotent(self.payment, lambda txn: txn.add(self.balance, 1), options)
+        self.assertTrue(caught.exception.is_permanent)
+        self.assertIsNone(self.client.get(self.balance))
+
+    def test_run_idempotent_commits_once_and_stores_a_decline(self):
+        def credit_account(txn):
+            txn.put_int(self.balance, txn.get_int(self.balance) + 2**62)
+            return txn.get_int(self.balance)
+
+        options = TransactionOptions(initial_locks=[self.balance], label="credit")
+        self.assertEqual(self.client.run_idempotent(self.payment, credit_account, options), Outcome(False, 2**62))
+        self.assertEqual(self.client.run_idempotent(self.payment, credit_account, options), Outcome(True, None))
+        for function in (lambda txn: txn.add(self.balance, 1).decline("no funds"), credit_account):
+            with self.expect_error("CONDITION_FAILED") as caught:
+                self.client.run_idempotent(self.payment + "2", function)
+            self.assertEqual(caught.exception.detail, "no funds")
+        self.assertEqual(self.client.get_int(self.balance), 2**62)
+
+    def test_transaction_reads_its_writes(self):
+        binary_key = self.tag.encode() + b"\xff"
+        self.write(Operations().put_int(self.balance, 7).put(self.tag, "old"))
+
+        def run_writes(txn):
+            txn.add(self.balance, 1).add(self.balance, 2).delete(self.tag).put(binary_key, b"\xfe", ttl_seconds=3600)
+            return txn.get_all_bytes([self.balance, self.tag, binary_key], for_update=True)
+
+        self.assertEqual(self.client.run_transaction(run_writes), [b"10", None, b"\xfe"])
+        self.assertEqual(self.client.get_all_bytes([self.balance, self.tag, binary_key]), [b"10", None, b"\xfe"])
+        self.assertRaises(UnicodeDecodeError, self.client.get, binary_key)
+
+    def test_exception_of_the_function_commits_nothing(self):
+        def raise_error(txn):
+            txn.put(self.balance, txn.get(self.balance, for_update=True) or "1")
+            raise ProbeKvError("ABORTED", "from another call")
+
+        for run in (self.client.run_transaction, lambda function: self.client.run_idempotent(self.payment, function)):
+            with self.assertRaisesRegex(ProbeKvError, "^ABORTED from another call$"):
+                run(raise_error)
+        self.assertRaises(TypeError, self.client.run_idempotent, self.payment, lambda txn: (yield))
+        self.assertEqual(self.client.run_idempotent(self.payment, lambda txn: txn.get(self.balance)).is_repeat, False)
+        self.assertIsNone(self.client.get(self.balance))
+
+    def test_deadlock_victim_is_retried_although_it_catches_the_error(self):
+        barrier, attempts = threading.Barrier(2, timeout=120), []
+
+        def increment_both(keys):
+            def run_attempt(txn):
+                attempts.append(keys)
+                txn.put_int(keys[0], txn.get_int(keys[0], for_update=True) + 1)
+                if attempts.count(keys) == 1:
+                    barrier.wait()
+                with suppress(ProbeKvError):
+                    txn.put_int(keys[1], txn.get_int(keys[1], for_update=True) + 1)
+
+            self.client.run_transaction(run_attempt)
+
+        with ThreadPoolExecutor() as threads:
+            list(threads.map(increment_both, [(self.tag, self.balance), (self.balance, self.tag)]))
+        self.assertGreater(len(attempts), 2)
+        self.assertEqual(self.client.get_all([self.tag, self.balance]), ["2", "2"])
+
+    def test_deadline_ends_a_lock_wait(self):
+        def hold_lock(txn):
+            txn.get(self.balance, for_update=True)
+            options = TransactionOptions(timeout_seconds=0.2)
+            with self.expect_error("TXN_TIMEOUT"):
+                self.client.run_transaction(lambda other: other.get(self.balance), options)
+            with self.expect_error("OUTCOME_UNKNOWN"):
+                self.client.execute(self.payment, Operations().put(self.balance, "1"), options)
+
+        self.client.run_transaction(hold_lock)
+
+    def test_scans_and_snapshots(self):
+        keys = [f"{self.tag}:{index:02}" for index in range(25)]
+        prefix = uuid.uuid4().hex
+        spread_keys = [f"{prefix}:{index:02}" for index in range(25)]
+        operations = Operations()
+        for key in keys + spread_keys:
+            operations.put(key, TEXT)
+        self.write(operations)
+        subprocess.run([os.environ["PROBEKV_CREATE_SNAPSHOT"], prefix], check=True, capture_output=True)
+        self.write(Operations().delete(spread_keys[0]))
+
+        bounds = ScanBounds(start=keys[3], end=keys[20], reverse=True)
+        entries = self.client.run_transaction(
+            lambda txn: list(txn.scan(self.tag, bounds, page_size=4)), TransactionOptions(read_only=True)
+        )
+        self.assertEqual([(entry.key, entry.value) for entry in entries], [(key, TEXT) for key in keys[19:2:-1]])
+        found_keys = []
+        for cursor in divide_slots(3):
+            while cursor:
+                page = self.client.scan_snapshot(prefix, prefix, cursor, page_size=4)
+                found_keys += [entry.key for entry in page.entries]
+                cursor = page.next_cursor
+        self.assertEqual(sorted(found_keys), spread_keys)
+        with self.expect_error("ERR"):
+            self.client.scan_snapshot("missing", prefix)
+
+    def test_feed_resumes_at_a_cursor(self):
+        def read_writes(subscription):
+            deadline = time.monotonic() + 120
+            while not (batch := subscription.poll()).commits:
+                self.assertLess(time.monotonic(), deadline)
+            return [(write.op, write.key, write.value_bytes, write.delta) for write in batch.commits[0].writes]
+
+        subscription = self.client.subscribe(prefixes=[self.tag])
+        self.write(Operations().add(self.balance, 2**62 + 1))
+        self.assertEqual(read_writes(subscription), [("add", self.balance, None, 2**62 + 1)])
+        self.write(Operations().put(self.tag + TEXT, b"\xff"))
+        resumed = self.client.subscribe(subscription.cursor, prefixes=[self.tag])
+        self.assertEqual(read_writes(resumed), [("put", self.tag + TEXT, b"\xff", None)])
+
+    def test_users(self):
+        ca_file, password = USERS / "reader/ca.crt", (USERS / "reader/password").read_text().strip()
+        with create_client(Credentials(ca_file=ca_file, user="reader", password=password)) as reader:
+            self.assertIsNone(reader.get(self.balance))
+            with self.expect_error("ERR"):
+                reader.execute(self.payment, Operations().add(self.balance, 1))
+        for credentials in (
+            Credentials(ca_file=ca_file, user="reader", password="wrong"),
+            Credentials(ca_file=ca_file),
+            Credentials(ca_file=os.environ["PROBEKV_OTHER_CA"], user="reader", password=password),
+        ):
+            with create_client(credentials) as client, self.expect_error("ERR"):
+                client.get(self.balance)
+
+    def test_invalid_arguments(self):
+        self.assertRaises(TypeError, Operations().add, "key", 1.5)
+        self.assertRaises(ValueError, Operations().add, "key", 2**63)
+        self.assertRaises(ValueError, Operations().put, "key", "\ud800")
+        self.assertRaises(TypeError, self.client.get_all, "key")
+        self.assertRaises(ValueError, Client, "db1")
+        self.assertRaises(ValueError, TransactionOptions, record_expiry=datetime(2030, 1, 1))
+        with self.expect_error("ERR"):
+            self.write(Operations().put("k" * 5000, "1"))
+        self.client.close()
+        with self.expect_error("ERR"):
+            self.client.get("key")
+
+
+if __name__ == "__main__":
+    unittest.main()
