@@ -17,6 +17,7 @@
     <module>probekv-backup</module>
     <module>probekv-bench</module>
     <module>probekv-cli</module>
+    <module>probekv-junit</module>
     <module>probekv-sim</module>
     <module>probekv-process-tests</module>
   </modules>

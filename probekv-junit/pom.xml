@@ -1,0 +1,32 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.probekv</groupId>
+    <artifactId>probekv-parent</artifactId>
+    <version>1.2.0</version>
+  </parent>
+  <artifactId>probekv-junit</artifactId>
+  <description>A JUnit extension that gives each of an application's tests an empty store</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.probekv</groupId>
+      <artifactId>probekv-cli</artifactId>
+      <exclusions>
+        <exclusion>
+          <groupId>io.probekv</groupId>
+          <artifactId>probekv-bench</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>io.probekv</groupId>
+          <artifactId>probekv-backup</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>
