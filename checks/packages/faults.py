@@ -8,6 +8,7 @@ from collections import Counter
 from checks.clients.bridge import Bridge, Client
 from checks.clients.proxy import Drop, Point, open_proxy
 from checks.harness.local_cluster import LocalCluster
+from checks.harness.script import log_event
 
 from .transfers import Kind, Transfer, audit_transfers, create_accounts
 
@@ -73,24 +74,26 @@ async def check_server_faults(bridges: list[Bridge], cluster: LocalCluster) -> s
             finished_counts[index] += transfer.codes[-1] in ("", "CONDITION_FAILED")
             await asyncio.sleep(0.02)
 
-    async def wait_for_progress() -> None:
+    async def wait_for_progress(phase: str) -> None:
         targets = [count + TRANSFERS_PER_PHASE for count in finished_counts]
         async with asyncio.timeout(PHASE_TIMEOUT_SECONDS):
             while any(map(int.__lt__, finished_counts, targets)):
                 await asyncio.sleep(0.05)
+        log_event(f"Every worker has advanced {phase}")
 
     async with asyncio.TaskGroup() as tasks:
         for index in range(len(clients)):
             tasks.create_task(run_worker(index))
-        await wait_for_progress()
+        await wait_for_progress("before the faults")
         await asyncio.to_thread(cluster.stop_server, 0)
-        await wait_for_progress()
+        await wait_for_progress("after the kill")
         await asyncio.to_thread(cluster.start_server, 0)
         await asyncio.to_thread(cluster.wait_until_ready, 0)
+        log_event("The killed server is ready again")
         cluster.send_signal(1, signal.SIGSTOP)
-        await wait_for_progress()
+        await wait_for_progress("during the pause")
         cluster.send_signal(1, signal.SIGCONT)
-        await wait_for_progress()
+        await wait_for_progress("after the pause")
         is_stopping = True
     audit_transfers(cluster.ports[2], accounts, initial_balance, transfers)
     codes = Counter(f"{item.kind} {code or 'OK'}" for item in transfers for code in item.codes)

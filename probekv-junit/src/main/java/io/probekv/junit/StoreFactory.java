@@ -61,7 +61,7 @@ final class StoreFactory implements AutoCloseable {
     int basePort = Objects.requireNonNullElse(freeBasePorts.poll(), 0);
     try {
       return new TestStore(
-          LocalCluster.startTemporary(
+          LocalCluster.startShortLived(
               new ClusterSettings(1, SHARD_COUNT, basePort, 0, "", 1, HEAP_MB, List.of())));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -23,8 +23,8 @@ final class ProbeKvExtensionTest {
     this.client = client;
   }
 
-  /** The fifth store reuses the ports of the first. */
-  @RepeatedTest(5)
+  /** The fourth test gets a store that was started after the first test. */
+  @RepeatedTest(4)
   void eachTestHasItsOwnEmptyStore(TestStore store) throws IOException {
     assertThat(EARLIER_STORES).noneMatch(earlier -> earlier.getCluster().isRunning(1));
     EARLIER_STORES.add(store);

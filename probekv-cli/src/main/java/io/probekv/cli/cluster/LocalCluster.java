@@ -34,6 +34,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Lifetime lifetime;
   private final List<LocalServer> servers = new CopyOnWriteArrayList<>();
   private boolean initialized;
+  private List<String> extraJvmOptions = List.of();
 
   /** 0 unless this instance initialized the cluster. */
   private volatile long clusterId;
@@ -55,12 +56,23 @@ public final class LocalCluster implements AutoCloseable {
    * settings.
    */
   public static LocalCluster start(Path directory, ClusterSettings settings) throws IOException {
-    return startAttached(directory, settings, Lifetime.ATTACHED);
+    return startAttached(directory, settings, Lifetime.ATTACHED, List.of());
   }
 
   /** Starts a cluster in a temporary directory, which {@link #close} or the JVM's exit deletes. */
   public static LocalCluster startTemporary(ClusterSettings settings) throws IOException {
-    return startAttached(Files.createTempDirectory("probekv-"), settings, Lifetime.TEMPORARY);
+    return startAttached(
+        Files.createTempDirectory("probekv-"), settings, Lifetime.TEMPORARY, List.of());
+  }
+
+  /**
+   * Like {@link #startTemporary}, for servers that run too briefly to repay the optimizing
+   * compiler.
+   */
+  public static LocalCluster startShortLived(ClusterSettings settings) throws IOException {
+    Path directory = Files.createTempDirectory("probekv-");
+    List<String> jvmOptions = List.of("-XX:TieredStopAtLevel=1");
+    return startAttached(directory, settings, Lifetime.TEMPORARY, jvmOptions);
   }
 
   /** Opens an existing cluster. Servers started through the result outlive this process. */
@@ -102,8 +114,10 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private static LocalCluster startAttached(
-      Path directory, ClusterSettings settings, Lifetime lifetime) throws IOException {
+      Path directory, ClusterSettings settings, Lifetime lifetime, List<String> extraJvmOptions)
+      throws IOException {
     LocalCluster cluster = openOrCreate(directory, settings, lifetime);
+    cluster.extraJvmOptions = extraJvmOptions;
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
     try {
       cluster.startServers();
@@ -273,7 +287,11 @@ public final class LocalCluster implements AutoCloseable {
     for (int serverId : serverIds) {
       long pid =
           ServerProcesses.startProcess(
-              getServer(serverId), settings, getConnectString(), lifetime == Lifetime.DETACHED);
+              getServer(serverId),
+              settings,
+              extraJvmOptions,
+              getConnectString(),
+              lifetime == Lifetime.DETACHED);
       servers.set(serverId - 1, LocalServer.create(directory, settings.basePort(), serverId, pid));
       saveFile();
     }

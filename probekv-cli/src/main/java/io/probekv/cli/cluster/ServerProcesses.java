@@ -26,7 +26,11 @@ final class ServerProcesses {
    * Starts {@code server} and returns its pid. Unless {@code detached}, it exits with this process.
    */
   static long startProcess(
-      LocalServer server, ClusterSettings settings, String seeds, boolean detached)
+      LocalServer server,
+      ClusterSettings settings,
+      List<String> extraJvmOptions,
+      String seeds,
+      boolean detached)
       throws IOException {
     List<String> command = new ArrayList<>();
     if (detached) {
@@ -36,6 +40,7 @@ final class ServerProcesses {
       command.addAll(List.of("taskset", "--cpu-list", settings.cpuList()));
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(extraJvmOptions);
     command.addAll(getJvmOptions(settings));
     command.addAll(
         List.of(

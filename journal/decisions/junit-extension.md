@@ -1,0 +1,12 @@
+# Each test gets a new server, which has started during the earlier tests
+
+A new user needed 5 to 13 s and ten lines for an empty store. The goal was about a second.
+
+| Option | Result |
+|---|---|
+| The server in the test's JVM | Not built. `Server.stop` needs the process to exit, and a fatal error halts the JVM. |
+| One server, emptied between tests | Not built. It would take milliseconds, but locks, snapshots, the feed's setting and leaked clients outlive a test. |
+| A new process through `LocalCluster`, two started ahead | Chosen. 1.9 s a test over five empty tests, on four busy CPUs. |
+| The same without the optimizing compiler | RESULT |
+
+Wrong guess: that a killed server leaves RocksDB's extracted library in the temporary directory. It deletes that at once.
