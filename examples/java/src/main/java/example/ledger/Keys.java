@@ -58,7 +58,10 @@ final class Keys {
   /** {@code id} must be unique among the account's entries. */
   static String formatEntry(String account, Instant time, String id) {
     List<String> prefixes = listEntryPrefixes(account);
-    return prefixes.get(Math.floorMod(id.hashCode(), prefixes.size())) + formatTime(time) + ":" + id;
+    return prefixes.get(Math.floorMod(id.hashCode(), prefixes.size()))
+        + formatTime(time)
+        + ":"
+        + id;
   }
 
   /** Has a fixed width, so that byte order is time order. */

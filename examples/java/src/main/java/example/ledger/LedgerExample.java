@@ -59,7 +59,8 @@ public final class LedgerExample {
   private void runHolds() {
     Hold captured = new Hold(createOrder(7, 200), getHour(12));
     Hold expired = new Hold(createOrder(8, 300), getHour(9));
-    System.out.println("holds placed: " + (ledger.placeHold(captured) && ledger.placeHold(expired)));
+    System.out.println(
+        "holds placed: " + (ledger.placeHold(captured) && ledger.placeHold(expired)));
     System.out.println("available: " + client.getLong(Keys.formatBalance(CUSTOMER)));
     System.out.println("holds released: " + ledger.releaseDueHolds(getHour(10)));
     System.out.println("capture in time: " + ledger.captureHold(captured));

@@ -45,7 +45,8 @@ final class Reports {
     Map<String, Long> entrySums = sumByAccount(snapshot, Keys.ENTRY_PREFIX);
     List<String> differingAccounts =
         Stream.concat(balances.keySet().stream(), entrySums.keySet().stream())
-            .filter(name -> !balances.getOrDefault(name, 0L).equals(entrySums.getOrDefault(name, 0L)))
+            .filter(
+                name -> !balances.getOrDefault(name, 0L).equals(entrySums.getOrDefault(name, 0L)))
             .distinct()
             .toList();
     long total = balances.values().stream().reduce(0L, Math::addExact);
