@@ -1,5 +1,7 @@
 # Long queues on all wallets emptied the permit pool, and group transfers never recovered
 
+**One cause is fixed, and real machines are [better but not cured](#the-fix-on-twelve-machines).**
+
 ## Symptom
 
 [Twelve machines](../measurements/twelve-machines.md) ran 150,000 payments a second, with 1,590 group transfers on 2,000 wallets. Some lost 40 to 58% of their CPU time.
@@ -69,6 +71,27 @@ A first exclusive request for a stalled key with a long queue now waits a round 
 Overloaded locking checkouts (`--checkouts --accounts 10000 --skew 0.99`, hops of 3 ms, 2,500 a second) committed 6,576, 6,599 and 6,420 in seconds 5 to 12 of three seeds before, and 6,054, 7,011 and 6,259 after.
 
 **Test:** `MixRecoveryTest.groupTransfersRecoverFromLongQueuesOnAllWallets`.
+
+## The fix on twelve machines
+
+One run, on worse hosts: the network floor's median was 21 to 25 ms. It had the first version of the fix, which refused waiters with a permit too.
+
+| Seconds | Group transfers |
+|---|---|
+| To 71 | Healthy |
+| 72 to 214, from a stall on | Almost no `LOCK_TIMEOUT`, where the old code had collapsed after 40 s. But about 1,000 of 1,590 a second failed with `OVERLOADED`, also long after the stall, and some took 9 to 15 s. |
+| 214 to 274, a zone is cut off | Likewise |
+| 289 | The pool's shard changes its leader, among about 20 that return. |
+| 294 to 296 | Almost none is refused. |
+| 298 to the end at 335 | `ABORTED` is below 70 a second, and `LOCK_TIMEOUT` rises to 2,400. About half fail with `OVERLOADED`. |
+
+So two faults remain, and the simulator shows neither. These are guesses:
+
+- **A backlog sustains itself.** The limit adapts only under a backlog. Uneven delays block many holders at any limit, so it may sit at its floor of 164, or lower after long queues. A permit then also covers the pool's round trip, and
+  164 permits for 150 ms carry 1,100 a second. With even hops of 25 ms, or 12 ms and 50% steal time, the simulator is normal 2 s after a stall of 4 s.
+- **The pool was idle again from second 298,** since the aborts that need its backlog stopped. The refusals may then be those of the label limit. A new pool knows no holder, and one that is past its 5 s of renewals is never reported. Neither is one that queued before its key was marked.
+
+The next step is to export each pool's limit, leases, backlog and key count, and a count of refusals by rule. Then give the simulator delays with a long tail, and move the pool's leader during an overload.
 
 ## The refused checkouts had another cause, which is open
 
