@@ -26,6 +26,9 @@ After a snapshot, 12 of 20 stack samples of the store's writer were in RocksDB's
 for the first time. The loop has that value, but not the stamp: a cached entry's timestamp is only a lower bound after an eviction. If the value table kept the stamp, the read would
 be unnecessary. Until then, a data set in which most writes are first writes pays this all day.
 
+Reading in slot order did not help, and was dropped. With one server and a million accounts on the busy machine, the writer used 19.5 and 14.4 µs per payment in the 12 s after a snapshot, and 14.6 and 14.9 in slot order.
+Its CPU time in the 12 s before was a fourteenth of that or less.
+
 ## Backups to S3
 
 SeaweedFS runs on the same machine. Objects are encrypted, and the thread counts are the defaults: 1 per server for a backup, and 4 for a restore.
