@@ -94,3 +94,19 @@ The zone was cut during that collapse, so the run says nothing about a zone's lo
 ## Third question
 
 The simulator says that the convoy of group transfers is fixed. On the twelve machines, does it now end with its cause, after three servers are delayed by 100 ms for 10 s? And what does a zone cut then cost?
+
+### The fix helps, and the cluster still does not recover
+
+`053eebc9` has [the fix](../bugs/long-queues-emptied-the-pool.md). These hosts were the slowest yet: the floor's median was 21 to 25 ms before any fault, which leaves group transfers little capacity beyond their load. One run at 150,000/s; the audit of 45 million payments passed.
+
+| Seconds | Event | Committed/s | p50, p99 of the median second, ms | Failed/s | Floor: p50, p99 |
+|---|---|---|---|---|---|
+| 36 to 72 | None | 149,400 to 150,100 | 31 to 32, 128 to 140 | 0 to 94 | 21 to 22, 71 to 97 |
+| 72 to 96 | A stall of the hosts' own | 142,700 to 145,100 | 28 to 39, 181 to 858 | 2,800 to 4,900 | 19 to 24, 117 to 318 |
+| 96 to 108 | Three servers are delayed by 100 ms | 125,800 | 58, 1,034 | 23,700 | 56, 526 |
+| 156 to 204 | None | 149,100 to 149,300 | 34 to 37, 142 to 209 | 680 to 1,160 | 22 to 25, 78 to 95 |
+| 216 to 276 | A zone is cut off | 117,400 to 137,100 | 68 to 87, 1,047 to 4,276 | 15,200 to 29,400 | 26 to 40, 91 to 188 |
+| 312 to 324 | 40 s after its return | 146,800 | 43, 618 | 2,900 | 31, 127 |
+
+Before the cut there was no convoy of lock timeouts, but about 700 payments a second kept failing at a floor that had carried them before the stall. After the cut, lock timeouts returned at about 2,400 a second.
+In the cut, one server lost 60% of its CPU time, and its shards had no third replica to avoid it with. **Recovery after a stall, and a zone's loss without failures, both remain missed.**
