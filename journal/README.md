@@ -21,6 +21,7 @@ One design decision each, with every option's figures.
 - [change-feed](decisions/change-feed.md): Change feed
 - [ci-schedule](decisions/ci-schedule.md): CI packs its scripts by declared CPUs, memory and duration
 - [ci-time](decisions/ci-time.md): The duration of CI
+- [client-packets](decisions/client-packets.md): A new transaction can wait for its connection's next packet
 - [client-retry-loop](decisions/client-retry-loop.md): One retry loop in the client
 - [client-unsent-bytes](decisions/client-unsent-bytes.md): The Java client's unsent bytes
 - [client-upgrade-deadlocks](decisions/client-upgrade-deadlocks.md): Upgrade deadlocks that do not form twice
@@ -64,6 +65,7 @@ One design decision each, with every option's figures.
 - [fleet-measurement](decisions/fleet-measurement.md): Measuring a run on hundreds of machines
 - [generated-codecs](decisions/generated-codecs.md): Generated classes cut the codec by a fifth, and the rest is cache misses
 - [grant-order](decisions/grant-order.md): Granting first to waiters that block others
+- [helm-chart](decisions/helm-chart.md): The Helm chart leaves restarts to the operator, and keeps the sync counter in the pod
 - [history-check](decisions/history-check.md): The history check and the simulator
 - [history-declines](decisions/history-declines.md): Declines, conditions and resends in the checks
 - [hot-counter-detection](decisions/hot-counter-detection.md): Detector cost on a hot counter
@@ -75,10 +77,12 @@ One design decision each, with every option's figures.
 - [interference](decisions/interference.md): Payments beside expensive requests
 - [java-client](decisions/java-client.md): Java client
 - [joint-membership](decisions/joint-membership.md): Replacing a voter without depending on its zone
+- [junit-extension](decisions/junit-extension.md): Each test gets a new server, which has started during the earlier tests
 - [key-filter](decisions/key-filter.md): The key filter grows in sections, and misses leave the loop in batches
 - [large-transactions](decisions/large-transactions.md): Transactions of 100,000 keys
 - [load-control](decisions/load-control.md): Load control
 - [lock-shortcuts](decisions/lock-shortcuts.md): Shortcuts between locks, and knots
+- [loop-per-replica](decisions/loop-per-replica.md): One loop for each replica lowers latency on 12 cores, but the cores then bind
 - [loops-and-shards](decisions/loops-and-shards.md): Three loops and six shards on 12 cores
 - [main-job-and-target](decisions/main-job-and-target.md): The main job and its target
 - [manual](decisions/manual.md): The docs as a manual
@@ -108,6 +112,7 @@ One design decision each, with every option's figures.
 - [resp-adapter](decisions/resp-adapter.md): RESP adapter
 - [resp-large-reads](decisions/resp-large-reads.md): RESP reads of large values
 - [resp-overload](decisions/resp-overload.md): RESP against the Java client, and in overload
+- [resp-routing](decisions/resp-routing.md): Routing by SLOTS, down to the event loop
 - [resp-scan](decisions/resp-scan.md): The cursor of the plain SCAN
 - [resp-stalls](decisions/resp-stalls.md): Lock waits and queues on a RESP connection
 - [resp-throughput](decisions/resp-throughput.md): RESP throughput
@@ -234,6 +239,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [lock-waits-gave-unavailable](bugs/lock-waits-gave-unavailable.md): Two lock waits gave UNAVAILABLE
 - [log-refills-freed-disk](bugs/log-refills-freed-disk.md): The log took all freed space, and the server never resumed
 - [long-lock-wait-refusals](bugs/long-lock-wait-refusals.md): Refusals after a long lock wait
+- [long-queues-emptied-the-pool](bugs/long-queues-emptied-the-pool.md): Long queues on all wallets emptied the permit pool, and group transfers never recovered
 - [long-turns](bugs/long-turns.md): A large commit cost its server the leaderships
 - [lost-acknowledgement](bugs/lost-acknowledgement.md): One old disk lost a commit, because recovery combined replies from different times
 - [lost-index-blocks-removal](bugs/lost-index-blocks-removal.md): A removed replica stayed after `accept-loss`
@@ -296,6 +302,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [retained-copies](bugs/retained-copies.md): A stale parent's snapshot or removal deleted a child's last copy
 - [returning-copies](bugs/returning-copies.md): Copies that return after an accepted loss
 - [returning-incarnations](bugs/returning-incarnations.md): A returning server made others exit as replaced
+- [reversed-move](bugs/reversed-move.md): A new placement leader reversed the move that had made it leader
 - [revised-additions](bugs/revised-additions.md): Data of commit 575246bb did not open
 - [revoked-user-access](bugs/revoked-user-access.md): A revoked or demoted user kept access
 - [scan-fails-after-accepted-loss](bugs/scan-fails-after-accepted-loss.md): Scans in a few seeds lose their snapshots to a documented limit, not to the accepted loss
@@ -403,8 +410,10 @@ Runs, checks and reviews.
 - [snapshots-and-s3](measurements/snapshots-and-s3.md): The cost of named snapshots, and the speed of backups to S3
 - [sustained-baseline](measurements/sustained-baseline.md): Release 1.1.0 sustains 82,000 payments a second, and as deployed misses even 30,000 in most runs
 - [sustained-flat-path](measurements/sustained-flat-path.md): The flat data path sustains 120,000 payments a second, half of the target
+- [sustained-six-loops](measurements/sustained-six-loops.md): With six loops, payments met the SLO for a minute at 170,000 a second, and sustained no rate that was tried
 - [test-changes-1.2.0](measurements/test-changes-1.2.0.md): A review of the test changes of 1.2.0 restored dropped checks, and names those that stay weaker
 - [test-changes-flat-path](measurements/test-changes-flat-path.md): A review of the flat path's test changes found four weaker checks, and no hidden regression
+- [test-changes-new-features](measurements/test-changes-new-features.md): The tests that changed with the new features are as strict, except for three promises of `restore`
 - [test-changes](measurements/test-changes.md): Changed and deleted tests
 - [thousand-simulated-servers](measurements/thousand-simulated-servers.md): 1,000 simulated servers send as many messages each as 100, except after a zone's loss
 - [three-server-profile](measurements/three-server-profile.md): Six leading loops limit three servers to 166,000 payments a second, with a quarter of the cores idle
@@ -451,6 +460,7 @@ Patches that were not merged. Each applies to its base commit with `git apply`.
 - [lock-prefetch](experiments/lock-prefetch.patch). Base commit: 16ce2aa2
 - [loop-profile](experiments/loop-profile.patch). Base commit: 5fc6baf5
 - [overwritten_keys.py](experiments/overwritten_keys.py)
+- [packet-switches](experiments/packet-switches.patch). Base commit: f3505ff0
 - [payment-cost-arena](experiments/payment-cost-arena.patch). Base commit: 18fbaed7
 - [payment-cost-memtables](experiments/payment-cost-memtables.patch). Base commit: 18fbaed7
 - [phase-trace](experiments/phase-trace.patch). Base commit: d019e2ef

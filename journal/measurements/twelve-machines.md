@@ -72,7 +72,7 @@ Group transfers now end the packet gap, and a loop needs less time for a payment
 
 ### They do not, and on these hosts nothing could
 
-The servers were `5fd44ab8`, on new machines. Their hosts withheld 11 to 27% of the mean server's time, and up to 68% of one's. **The floor's own p99 was over 50 ms in most intervals.** Every audit passed.
+The servers were `3e055c5c`, on new machines. Their hosts withheld 11 to 27% of the mean server's time, and up to 68% of one's. **The floor's own p99 was over 50 ms in most intervals.** Every audit passed.
 
 | Run, at 150,000/s | Committed/s | p50, p99 of the whole step, ms | Failed | Floor: p50, p99 of its intervals | CPU a payment, µs |
 |---|---|---|---|---|---|
@@ -88,7 +88,7 @@ The servers were `5fd44ab8`, on new machines. Their hosts withheld 11 to 27% of 
 The generator was flagged as a limit in run 6 and in minute 2. Group transfers had a median of 39 ms in run 6, against 45 to 51 before they ended the gap. The hosts differed, so that is weak evidence.
 
 **Run 8 found a collapse that outlasts its cause.** After a stall in its second 105, group transfers formed a convoy, and 70% of the whole run's failed. From second 190 on, about 4,800 attempts a second ended in `LOCK_TIMEOUT`, also while checkouts were healthy.
-Open group transfers were 13 to 38 s old, and each blocked about 110 others. Separately, settlements held the two top merchants for seconds, with queues of up to 2,194, and 3.7% of the checkouts failed.
+Open group transfers were 13 to 38 s old, and each blocked about 110 others. Separately, settlements held the two top merchants for seconds, with queues of up to 2,194, and 3.7% of the checkouts failed. That seemed the cause at first, but plain transfers failed as often, and one server with 48% steal time counted 62% of the refusals.
 The zone was cut during that collapse, so the run says nothing about a zone's loss, except that all 61 million payments were applied exactly once.
 
 ## Third question
@@ -97,7 +97,7 @@ The simulator says that the convoy of group transfers is fixed. On the twelve ma
 
 ### The fix helps, and the cluster still does not recover
 
-`053eebc9` has [the fix](../bugs/long-queues-emptied-the-pool.md). These hosts were the slowest yet: the floor's median was 21 to 25 ms before any fault, which leaves group transfers little capacity beyond their load. One run at 150,000/s; the audit of 45 million payments passed.
+`12fb798a` ran with the first version of [the fix](../bugs/long-queues-emptied-the-pool.md). These hosts were the slowest yet: the floor's median was 21 to 25 ms before any fault, which leaves group transfers little capacity beyond their load. One run at 150,000/s; the audit of 45 million payments passed.
 
 | Seconds | Event | Committed/s | p50, p99 of the median second, ms | Failed/s | Floor: p50, p99 |
 |---|---|---|---|---|---|
