@@ -75,6 +75,17 @@ merged over 2 GB. Now only a store that has deleted a range in the last five min
 
 In the same VM `payments` at 160,000/s committed only 129,000 to 148,000/s. The vCPUs waited 413 s, so that run measured the host.
 
+## Result
+
+With all of these changes, **`payments` sustained 140,000/s for five minutes, in one run of one.** It was `fd9fde1f` with the trace, six loops, six shards and four client threads. The vCPUs waited 5 s for the host.
+
+| p99 of each minute, ms | p99.9, ms | Worst second | Failed | CPU, µs | Longest sync, turn and collection, ms | Audit |
+|---|---|---|---|---|---|---|
+| 28.1, 41.3, 33.4, 29.3, 25.3 | 73, 82, 74, 54, 43 | 93 ms | 0 | 76 | 67, 53, 18 | Passed |
+
+The margin is small, and one run on a quiet host does not show that a slow phase of the disk is survived. Its worst seconds had merges and runs on two cores beside loops on 7.6. Three runs before
+the last change, at 130,000 to 170,000/s, all missed; they were not traced.
+
 ## Stalls now report themselves
 
 `StallReporter` counts long turns and syncs, and logs the longest with the collector's share. Its first version always reported 0 ms of collection on a server:
