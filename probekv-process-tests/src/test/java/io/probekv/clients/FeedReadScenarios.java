@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,18 @@ abstract class FeedReadScenarios {
 
     assertThat(empty.commits()).isEmpty();
     assertThat(next.join().commits()).singleElement().asString().contains("feed:late");
+  }
+
+  @Test
+  void errorOfAnIdleReaderIsNotReportedLater() {
+    String cursor = readPage(reader, "$").cursor();
+    setRetention(Duration.ZERO);
+    // Meanwhile, the idle reader learns that the feed is off.
+    LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
+    setRetention(Duration.ofHours(1));
+
+    assertThatThrownBy(() -> readPage(reader, cursor + " BLOCK 30000"))
+        .hasMessageStartingWith("ERR the cursor");
   }
 
   @Test

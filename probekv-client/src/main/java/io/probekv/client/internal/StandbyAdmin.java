@@ -107,7 +107,8 @@ public final class StandbyAdmin {
   }
 
   private static boolean hasAdvanced(StandbyStatus first, StandbyStatus last) {
-    return last.state() == StandbyStatus.State.PROMOTED
+    return last.state() == StandbyStatus.State.PROMOTING
+        || last.state() == StandbyStatus.State.PROMOTED
         || last.copiedPercent() != first.copiedPercent()
         || !Objects.equals(last.timestamp(), first.timestamp());
   }

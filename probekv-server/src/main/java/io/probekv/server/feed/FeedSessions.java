@@ -68,11 +68,11 @@ final class FeedSessions {
                 FeedRequest.NO_LEASE,
                 filter.otherPrefixes()));
     openingCount++;
+    // The session limits its pages at once, because the executor may be busy with a large reply.
     return opening
-        .whenCompleteAsync((subscription, error) -> openingCount--, executor)
-        .thenApply(
-            subscription ->
-                addSession(new FeedSession(subscription, filter, client, largePages.new Share())));
+        .thenApply(subscription -> new FeedSession(subscription, filter, client, largePages.new Share()))
+        .whenCompleteAsync((session, error) -> openingCount--, executor)
+        .thenApply(this::addSession);
   }
 
   /** Keeps {@code session} for the next command. */
