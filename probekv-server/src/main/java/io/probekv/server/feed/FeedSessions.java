@@ -70,7 +70,8 @@ final class FeedSessions {
     openingCount++;
     // The session limits its pages at once, because the executor may be busy with a large reply.
     return opening
-        .thenApply(subscription -> new FeedSession(subscription, filter, client, largePages.new Share()))
+        .thenApply(
+            subscription -> new FeedSession(subscription, filter, client, largePages.new Share()))
         .whenCompleteAsync((session, error) -> openingCount--, executor)
         .thenApply(this::addSession);
   }
