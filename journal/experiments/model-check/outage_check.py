@@ -33,7 +33,7 @@ parser.add_argument("--seed", type=int, default=1)
 parser.add_argument("--servers", type=int, default=6)
 parser.add_argument("--shards", type=int, default=6)
 parser.add_argument("--loops", type=int, default=1)
-parser.add_argument("--scenarios", default="recovery,revocation,duplicate,random_steps,administration")
+parser.add_argument("--scenarios", default="recovery,revocation,duplicate,random_steps,administration,return")
 OPTIONS = parser.parse_args()
 RANDOM = random.Random(OPTIONS.seed)
 WRITER_COUNT = 16
@@ -296,6 +296,25 @@ class Scenarios:
         self.fail_zone(holder, "pause isolate")
         self.restore_zone(absent)
         self.observe_commits("without the holder", 5)
+
+    def require_commits(self, name: str) -> None:
+        start_time = time.monotonic()
+        if (count := self.workload.wait_for_commits(30)) < WRITER_COUNT:
+            report_violation(f"{name}: only {count} accounts commit: {self.cluster.run_command('status')[1]}")
+        log_event(f"  {name}: all accounts commit after {time.monotonic() - start_time:.1f} s")
+
+    def run_return(self, holder: Zone, author: Zone, absent: Zone) -> None:
+        """Requires the availability that the documents promise, with zones that return as new processes."""
+        self.copy_disks(author[:1])
+        self.start_outage(absent, "kill terminate" if OPTIONS.servers > 3 else "kill")
+        if OPTIONS.servers > 3:
+            self.replace_disks(author[:1])
+            self.require_commits("recovery")
+            wait_until(lambda: has_recovered(author[0]), 20)
+            time.sleep(3)
+        self.fail_zone(holder, "kill pause isolate")
+        self.restore_zone(absent)
+        self.require_commits("return without the holder")
 
     def hide_commits_from_holder(self, holder: Zone, author: Zone, absent: Zone) -> None:
         self.start_outage(absent, "pause isolate")
