@@ -1,6 +1,6 @@
 # A review of the test changes beside urgent work found one dropped check, and no hidden regression
 
-A model that wrote none of the changes read the diff of every changed or deleted test, script and simulator class from `884df1a4` to `77cfd130`.
+A model that wrote none of the changes read the diff of every changed or deleted test, script and simulator class from `884df1a4` to `5d6a8240`.
 Its findings are model-labelled. The tests of backups, restores, snapshots, the feed and access control had another review.
 
 ## Weaker than before
@@ -22,7 +22,7 @@ Its findings are model-labelled. The tests of backups, restores, snapshots, the 
 | `SimServer`, `ClientLink`, `SimConnection`, `SimClusterClients`, `SimRespCluster` | Prefetchers, partial replies, delays and grants | Only additions. A second final reply is still detected. |
 | `FaultSchedule`, `FaultSequences`, `MachineFaults`, `RaftSimulation`, `SeedRange` | Two new ranges of seeds | Other seeds draw as before, and no recorded seed lies in the new ranges. |
 | `RetentionLimitTest` | Its pins no longer announce the retention | An announced pin cannot be evicted, which a new case of `LateScanTest` checks. The limit keeps its assertions. |
-| `ExecutionTest`, `ExecResultTest` | A message names the operation's index; `SLOTS` has a sixth field | Both still compare exactly. |
+| `ExecutionTest` | A message names the operation's index | It still compares exactly. |
 | `released-schema.txt` | The backup types have another package | After that renaming, the sorted lines are identical. |
 | `ReferenceDocumentTest` | Option names may have digits | It matches more. |
 | `StoredOutcomesTest`, now `IdempotentRequestTest`; `RequestFlusherTest`, `KeyFilterTest`, `SortedRunsTest`, `KeyQueuesTest`, `ClusterReportTest`, `AuditTest`, `InMemoryTarget`, `ShardDataTest`, `ValueTableModelTest`, `ExpiringKeysTest`, `RetainedValuesTest`, `PinnedSnapshotTest`, `SnapshotPinTest`, `GlobPatternTest` | New signatures or packages | The assertions are unchanged. |

@@ -43,9 +43,9 @@ def check_upgrade() -> Result:
             for launcher in (get_launcher(), OLD_LAUNCHER, get_launcher()):
                 restart_servers(cluster, launcher)
             log_event(cluster.run_checked("upgrade finalize"))
+            require_setup("Auditing" not in output_file.read_text(), "the load ended before the upgrade")
             cluster[1].stop()
             cluster[1].start().wait_until_ready()
-            require_setup("Auditing" not in output_file.read_text(), "the load ended before the upgrade")
             bench.wait(int(SECONDS) + 90)
         finally:
             bench.kill()
