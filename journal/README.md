@@ -102,6 +102,7 @@ One design decision each, with every option's figures.
 - [placement](decisions/placement.md): Placement
 - [production-workload](decisions/production-workload.md): The change feed keeps the audit exact when records expire
 - [pushed-feed](decisions/pushed-feed.md): A stream of the feed is a one-second request with a credit in bytes
+- [python-and-node-clients](decisions/python-and-node-clients.md): The Python and Node.js clients use their Redis library only as a codec and a socket
 - [raft](decisions/raft.md): Our own Raft core
 - [read-order](decisions/read-order.md): Every reported read orders later writes
 - [record-deadline](decisions/record-deadline.md): Requests that outlived their idempotency record
@@ -383,6 +384,7 @@ Runs, checks and reviews.
 - [ci-on-a-slow-host](measurements/ci-on-a-slow-host.md): Seven checks failed when the host withheld a quarter of the CPU time
 - [contention-scenarios.sh](measurements/contention-scenarios.sh)
 - [deadlock-comparison](measurements/deadlock-comparison.md): Edge chasing against other ways to handle deadlocks
+- [feed-and-standby](measurements/feed-and-standby.md): On a busy machine, the feed's p99 is 108 ms and a standby lags under 0.4 s
 - [final-checks](measurements/final-checks.md): The checks of version 1.0.0
 - [fleet-runs-steal.csv](measurements/fleet-runs-steal.csv)
 - [fleet-runs-zone-loss.csv](measurements/fleet-runs-zone-loss.csv)
@@ -390,6 +392,8 @@ Runs, checks and reviews.
 - [fleet-runs](measurements/fleet-runs.md): Runs on 12, 48 and 400 machines
 - [fleet-simulation](measurements/fleet-simulation.md): 400 and 1,000 servers in the simulator
 - [generator-capacity](measurements/generator-capacity.md): The load generator offers 500,000 payments a second from 11 cores
+- [independent-check-of-exclusions](measurements/independent-check-of-exclusions.md): An independent check of exclusion records, the commit path, storage and the upgrade found no lost commit or wrong answer
+- [independent-check-of-new-features](measurements/independent-check-of-new-features.md): An independent check of the new features found a false success and an exhausted heap, but no wrong data
 - [independent-check-of-payments](measurements/independent-check-of-payments.md): An independent check found two double payments, both between copies with different kinds of record lifetime
 - [independent-check-of-recovery](measurements/independent-check-of-recovery.md): An independent check found that `accept-loss` could delete an intact copy during a slow flush
 - [independent-check-of-sorted-runs](measurements/independent-check-of-sorted-runs.md): A short independent check with power losses found no lost or wrong value in sorted runs
@@ -414,6 +418,7 @@ Runs, checks and reviews.
 - [test-changes-1.2.0](measurements/test-changes-1.2.0.md): A review of the test changes of 1.2.0 restored dropped checks, and names those that stay weaker
 - [test-changes-flat-path](measurements/test-changes-flat-path.md): A review of the flat path's test changes found four weaker checks, and no hidden regression
 - [test-changes-new-features](measurements/test-changes-new-features.md): The tests that changed with the new features are as strict, except for three promises of `restore`
+- [test-changes-urgent-work](measurements/test-changes-urgent-work.md): A review of the test changes beside urgent work found one dropped check, and no hidden regression
 - [test-changes](measurements/test-changes.md): Changed and deleted tests
 - [thousand-simulated-servers](measurements/thousand-simulated-servers.md): 1,000 simulated servers send as many messages each as 100, except after a zone's loss
 - [three-server-profile](measurements/three-server-profile.md): Six leading loops limit three servers to 166,000 payments a second, with a quarter of the cores idle
@@ -455,6 +460,7 @@ Patches that were not merged. Each applies to its base commit with `git apply`.
 - [followers-load-replaced-values](experiments/followers-load-replaced-values.patch). Base commit: e98100e0
 - [grant-order-new-rules](experiments/grant-order-new-rules.patch). Base commit: be308597
 - [grant-order-old-rules](experiments/grant-order-old-rules.patch). Base commit: 18740a87
+- [independent-check](experiments/independent-check.patch). Base commit: 8837d0d2
 - [interference-staggering](experiments/interference-staggering.patch). Base commit: 2a33b21b
 - [lock-and-lookup-ablation](experiments/lock-and-lookup-ablation.patch). Base commit: e5b7bcce
 - [lock-prefetch](experiments/lock-prefetch.patch). Base commit: 16ce2aa2
