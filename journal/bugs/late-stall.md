@@ -77,7 +77,7 @@ In the same VM `payments` at 160,000/s committed only 129,000 to 148,000/s. The 
 
 ## Result
 
-With all of these changes, **`payments` sustained 140,000/s for five minutes, in one run of one.** It was `fd9fde1f` with the trace, six loops, six shards and four client threads. The vCPUs waited 5 s for the host.
+With all of these changes, **`payments` sustained 140,000/s for five minutes, but then missed it in [three further runs](../measurements/sustained-yielding.md).** Those show a second, unknown cause. The first run follows. It was `fd9fde1f` with the trace, six loops, six shards and four client threads. The vCPUs waited 5 s for the host.
 
 | p99 of each minute, ms | p99.9, ms | Worst second | Failed | CPU, µs | Longest sync, turn and collection, ms | Audit |
 |---|---|---|---|---|---|---|
