@@ -415,6 +415,7 @@ Runs, checks and reviews.
 - [sustained-baseline](measurements/sustained-baseline.md): Release 1.1.0 sustains 82,000 payments a second, and as deployed misses even 30,000 in most runs
 - [sustained-flat-path](measurements/sustained-flat-path.md): The flat data path sustains 120,000 payments a second, half of the target
 - [sustained-six-loops](measurements/sustained-six-loops.md): With six loops, payments met the SLO for a minute at 170,000 a second, and sustained no rate that was tried
+- [sustained-yielding](measurements/sustained-yielding.md): `payments-production` first sustains a rate, and `payments` holds 140,000 a second in one run of four
 - [test-changes-1.2.0](measurements/test-changes-1.2.0.md): A review of the test changes of 1.2.0 restored dropped checks, and names those that stay weaker
 - [test-changes-flat-path](measurements/test-changes-flat-path.md): A review of the flat path's test changes found four weaker checks, and no hidden regression
 - [test-changes-new-features](measurements/test-changes-new-features.md): The tests that changed with the new features are as strict, except for three promises of `restore`
