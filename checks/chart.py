@@ -177,14 +177,13 @@ def check_processes(environment: Environment, chart: Path, port: int) -> None:
     credentials = Credentials.from_directory(environment.directory / "certs/users/writer")
     address = f"{pods[0].ip_address}:{pods[0].get_port('resp')}"
     with Client(address, credentials=credentials, failover_timeout_seconds=60, routes_to_leaders=False) as client:
-        client.execute("payment:1", Operations().add("balance", 1))
-        pods[0].recreate()
-        for pod in pods:
-            pod.wait_for_probe("readinessProbe")
-        client.execute("payment:2", Operations().add("balance", 1))
-        assert (balance := client.get_int("balance")) == 2, f"the balance is {balance}, expected 2"
-    for pod in pods:
-        pod.wait_for_probe("livenessProbe")
+        for index, pod in enumerate(reversed(pods)):
+            client.execute(f"payment:{index}", Operations().add("balance", 1))
+            pod.recreate()
+            for member in pods:
+                member.wait_for_probe("readinessProbe")
+        assert (balance := client.get_int("balance")) == len(pods), f"the balance is {balance}"
+    assert all(pod.passes_probe("livenessProbe") for pod in pods)
 
 
 def main() -> None:
@@ -197,7 +196,7 @@ def main() -> None:
         build_image(context, directory / "image")
         check_resources(context / "deploy/helm")
         check_processes(Environment(directory, memory_directory, stack), context / "deploy/helm", int(sys.argv[2]))
-    log_event("The chart's commands start a cluster, which keeps its data while a pod is recreated")
+    log_event("The chart's commands start a cluster, which keeps its data while each pod is recreated")
 
 
 if __name__ == "__main__":

@@ -21,7 +21,7 @@
     <dependency>
       <groupId>io.probekv</groupId>
       <artifactId>probekv-client</artifactId>
-      <version>1.2.0</version>
+      <version>2.0.0</version>
     </dependency>
   </dependencies>
 

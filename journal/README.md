@@ -11,12 +11,14 @@ One design decision each, with every option's figures.
 - [access-by-key](decisions/access-by-key.md): Key patterns are checked at the edge, and a scan's cursor is rebuilt there
 - [admission](decisions/admission.md): Admission by queueing delay
 - [audit-log](decisions/audit-log.md): The audit log is a queue and one thread, with a limit for each source
+- [backup-speed](decisions/backup-speed.md): A backup to S3 takes the CPUs that its server can spare
 - [backup](decisions/backup.md): Backup
 - [backups-by-servers](decisions/backups-by-servers.md): The servers back up a named snapshot to S3, and a restore owns the write mode
 - [batch-priority](decisions/batch-priority.md): Batch work is paced before it starts, by the signal that already limits starts
 - [bench-resp-driver](decisions/bench-resp-driver.md): The benchmark's RESP driver
 - [benchmark-method](decisions/benchmark-method.md): How the benchmark measures
 - [blocking-reads](decisions/blocking-reads.md): Reads of the store off the event loops
+- [cached-stamps](decisions/cached-stamps.md): The value table keeps the stamp, so a first write after a snapshot reads nothing
 - [call-queue](decisions/call-queue.md): The Java client's call queue
 - [change-feed](decisions/change-feed.md): Change feed
 - [ci-schedule](decisions/ci-schedule.md): CI packs its scripts by declared CPUs, memory and duration
@@ -82,7 +84,7 @@ One design decision each, with every option's figures.
 - [large-transactions](decisions/large-transactions.md): Transactions of 100,000 keys
 - [load-control](decisions/load-control.md): Load control
 - [lock-shortcuts](decisions/lock-shortcuts.md): Shortcuts between locks, and knots
-- [loop-per-replica](decisions/loop-per-replica.md): One loop for each replica lowers latency on 12 cores, but the cores then bind
+- [loop-per-replica](decisions/loop-per-replica.md): One loop for each replica lowers latency in bursts, but three loops are better over five minutes
 - [loops-and-shards](decisions/loops-and-shards.md): Three loops and six shards on 12 cores
 - [main-job-and-target](decisions/main-job-and-target.md): The main job and its target
 - [manual](decisions/manual.md): The docs as a manual
@@ -107,6 +109,7 @@ One design decision each, with every option's figures.
 - [read-order](decisions/read-order.md): Every reported read orders later writes
 - [record-deadline](decisions/record-deadline.md): Requests that outlived their idempotency record
 - [record-expiry](decisions/record-expiry.md): An absolute expiry protects a request against any delay, without a clock
+- [recovery-needs-all-voters](decisions/recovery-needs-all-voters.md): A recovery needs every voter, so exclusion records are removed
 - [release-fixtures](decisions/release-fixtures.md): Stored fixtures replace four of the five old builds
 - [replica-recovery](decisions/replica-recovery.md): Recovery from an empty or old disk
 - [replication-structure](decisions/replication-structure.md): Layers inside replication and placement
@@ -121,6 +124,7 @@ One design decision each, with every option's figures.
 - [restore-resume](decisions/restore-resume.md): Resuming a restore
 - [rocksdb-tuning](decisions/rocksdb-tuning.md): RocksDB tuning
 - [scan-restarts](decisions/scan-restarts.md): Scans that survive restarts
+- [scans-share-layers](decisions/scans-share-layers.md): A scan gets a layer after its first 1,024 writes
 - [second-participant](decisions/second-participant.md): A checkout's second participant
 - [security](decisions/security.md): Authentication
 - [server-readiness](decisions/server-readiness.md): A server is ready when it has its leaderships back
@@ -145,6 +149,7 @@ One design decision each, with every option's figures.
 - [transaction-vertices](decisions/transaction-vertices.md): A vertex for a wide transaction
 - [upgrade-storm-admission](decisions/upgrade-storm-admission.md): Permits for the readers of an upgrade storm
 - [urgent-work](decisions/urgent-work.md): The work of a contended lock passes the rest of a turn, but polling for it is expensive
+- [user-metrics-exposure](decisions/user-metrics-exposure.md): With TLS, the HTTP port names users and labels only on request
 - [value-table](decisions/value-table.md): A value table keeps 10 million accounts in a GiB, and applies a quarter faster than the version cache
 - [version-cache](decisions/version-cache.md): The version cache
 - [wall-clock](decisions/wall-clock.md): A wall clock that is years ahead
@@ -186,11 +191,14 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [deadline-with-unsynchronized-clocks](bugs/deadline-with-unsynchronized-clocks.md): A payment applied twice if the servers' times differed by seconds
 - [deep-pipelines-stay-refused](bugs/deep-pipelines-stay-refused.md): Refusals of deep RESP pipelines sustain themselves
 - [deferred-scan-unavailable](bugs/deferred-scan-unavailable.md): Scans of old snapshots reported a healthy shard as unreachable
+- [delayed-request-recreates-snapshot](bugs/delayed-request-recreates-snapshot.md): A delayed request created a deleted snapshot again
 - [delayed-timeout-now](bugs/delayed-timeout-now.md): A transfer's paused target deposed the leader after the timeout
+- [discarded-claim-in-a-split](bugs/discarded-claim-in-a-split.md): A split carried a claim that its server had discarded
 - [downtime-expires-feed](bugs/downtime-expires-feed.md): Downtime and wrong clocks deleted unread commits and ended backups
 - [drain-cancellation-race](bugs/drain-cancellation-race.md): Two recovery scripts raced a JVM's start against placement's liveness timeout
 - [drain-stalls-on-obsolete-move](bugs/drain-stalls-on-obsolete-move.md): A drain stalled behind a move that could not finish
 - [duplicate-without-replicas](bugs/duplicate-without-replicas.md): Two processes of a server without replicas both kept running
+- [early-transaction-timeout](bugs/early-transaction-timeout.md): A transaction's timeout ended 3 ms early
 - [erased-tombstone](bugs/erased-tombstone.md): A move back to a former member erased its tombstone
 - [evicted-validations](bugs/evicted-validations.md): Two validations of one victim evicted each other
 - [execute-request-digest](bugs/execute-request-digest.md): `execute` ignored its request digest
@@ -279,6 +287,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [pipeline-key-order](bugs/pipeline-key-order.md): Pipelined transactions overtook earlier reads
 - [plain-lock-wait-limit](bugs/plain-lock-wait-limit.md): A plain command waited 1.6 s for a lock
 - [prefix-scan-seeks](bugs/prefix-scan-seeks.md): A prefix scan sought every run of every partition twice per slot
+- [prepare-limit-of-local-loops](bugs/prepare-limit-of-local-loops.md): The prepare limit throttled a shard's own server
 - [promotion-barrier](bugs/promotion-barrier.md): A learner that could not have been promoted stopped its group
 - [queued-deadlines](bugs/queued-deadlines.md): Deadlines that did not cover a queue
 - [reads-after-a-throttled-start](bugs/reads-after-a-throttled-start.md): A false `TXN_TIMEOUT` for parallel reads
@@ -286,11 +295,13 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [rebuild-delay-restarts](bugs/rebuild-delay-restarts.md): Each new placement leader restarted the rebuild delay
 - [record-lock-skipped-admission](bugs/record-lock-skipped-admission.md): A lock on the idempotency record exempted group transfers from admission
 - [refused-auth-changes-user](bugs/refused-auth-changes-user.md): A refused `AUTH` changed the user
+- [rejected-pins-prevent-retention](bugs/rejected-pins-prevent-retention.md): Rejected pins used up the restarts that a scan needs for its retention
 - [removed-server-loss](bugs/removed-server-loss.md): `accept-loss` waited for a server that was being removed, or had been
 - [removed-voter-fences-successor](bugs/removed-voter-fences-successor.md): A removed voter's stale record makes a healthy server exit once
 - [repeated-fork-epochs](bugs/repeated-fork-epochs.md): Two forks of one child had the same loss epochs
 - [repeated-key-blocks-loop](bugs/repeated-key-blocks-loop.md): One snapshot read blocked the loops of all three replicas
 - [repeated-pauses](bugs/repeated-pauses.md): Repeated pauses gave commands a wrong age
+- [replaced-process-and-second-disk](bugs/replaced-process-and-second-disk.md): The Raft simulation destroyed two disks of one group
 - [replica-of-unknown-group](bugs/replica-of-unknown-group.md): An empty replica of a lost child kept its server unready
 - [resent-lock-confirmation](bugs/resent-lock-confirmation.md): A resent confirmation reported lost locks
 - [resident-memory](bugs/resident-memory.md): Resident memory grows because glibc keeps the peak of each thread's arena
@@ -300,6 +311,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [restore-time-differs](bugs/restore-time-differs.md): `restore --time` restored another time
 - [restored-ttl-too-long](bugs/restored-ttl-too-long.md): Restored TTLs were too long, and expired keys returned
 - [resumed-damaged-backup](bugs/resumed-damaged-backup.md): A backup resumed over a damaged file
+- [resumed-restore-restarts-ttls](bugs/resumed-restore-restarts-ttls.md): A resumed restore restarted TTLs
 - [retained-copies](bugs/retained-copies.md): A stale parent's snapshot or removal deleted a child's last copy
 - [returning-copies](bugs/returning-copies.md): Copies that return after an accepted loss
 - [returning-incarnations](bugs/returning-incarnations.md): A returning server made others exit as replaced
@@ -307,6 +319,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [revised-additions](bugs/revised-additions.md): Data of commit 575246bb did not open
 - [revoked-user-access](bugs/revoked-user-access.md): A revoked or demoted user kept access
 - [scan-fails-after-accepted-loss](bugs/scan-fails-after-accepted-loss.md): Scans in a few seeds lose their snapshots to a documented limit, not to the accepted loss
+- [scan-misses-stamped-commit](bugs/scan-misses-stamped-commit.md): A scan missed a commit that was in doubt until a named snapshot was deleted
 - [scan-ranges-fill-snapshots](bugs/scan-ranges-fill-snapshots.md): One transaction's slot ranges filled a shard's retained snapshots
 - [scan-release-lost](bugs/scan-release-lost.md): Scans that ended during a failover kept their snapshots
 - [scan-retention-fails-silently](bugs/scan-retention-fails-silently.md): A scan's first page succeeded without its retention
@@ -330,8 +343,11 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [split-overwrites-snapshot-values](bugs/split-overwrites-snapshot-values.md): A split gave a retained snapshot values from after its timestamp
 - [split-reserves-two-shard-ids](bugs/split-reserves-two-shard-ids.md): A repeated split request reserved a second shard id
 - [stale-map-in-commands](bugs/stale-map-in-commands.md): Commands that trusted one stale map
+- [stale-time-of-running-server](bugs/stale-time-of-running-server.md): A starting server took a stale time from a running one
 - [stalled-joint-move](bugs/stalled-joint-move.md): A zone's loss during a joint membership stopped a repair or a group
 - [stalled-rebuilds](bugs/stalled-rebuilds.md): One broken link or one full disk stopped rebuilds and drains
+- [standby-commands](bugs/standby-commands.md): Two standby commands could leave a bad state
+- [start-and-plan-errors](bugs/start-and-plan-errors.md): Three needless errors and waits, at a start and in `accept-loss`
 - [start-during-outage](bugs/start-during-outage.md): `backup --continuous` exited, and `changes` was silent, if started during an outage
 - [start-without-users](bugs/start-without-users.md): A server without users.txt was ready
 - [starved-small-read](bugs/starved-small-read.md): A small read starved behind larger ones
@@ -339,6 +355,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [status-with-missing-replicas](bugs/status-with-missing-replicas.md): `status --check-shards` passed with one replica of three
 - [stopping-leader-refuses-begins](bugs/stopping-leader-refuses-begins.md): A stopping leader attracted the transactions that it refused
 - [stripe-loss-counts-credits-twice](bugs/stripe-loss-counts-credits-twice.md): A loss on a stripe's shard counted moved credits twice
+- [stripes-inflated-the-pool](bugs/stripes-inflated-the-pool.md): Stripes inflated the permit pool, and group transfers never recovered
 - [successor-quorum](bugs/successor-quorum.md): A lost quorum of a membership that no survivor knows
 - [superseded-restore](bugs/superseded-restore.md): A paused restore wrote to the cluster after its resumption had succeeded
 - [surviving-child](bugs/surviving-child.md): A child that survives its parent's accepted loss
@@ -369,6 +386,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [url-taken-for-path](bugs/url-taken-for-path.md): A backup to `s3://` reported success, and stayed on the local disk
 - [vote-check-after-loss](bugs/vote-check-after-loss.md): The vote timestamp check stayed relaxed after an accepted loss
 - [warm-up-exception](bugs/warm-up-exception.md): An exception in the warm-up stopped the server
+- [weaker-backup-promises](bugs/weaker-backup-promises.md): Promises of backup and restore that had become weaker than in 1.1.0
 - [wide-request-storm](bugs/wide-request-storm.md): Wide requests made the detector saturate an idle cluster
 - [withdrawn-commit-cycle](bugs/withdrawn-commit-cycle.md): A withdrawn commit hid its deadlock
 - [withdrawn-stalled-writer](bugs/withdrawn-stalled-writer.md): A withdrawn writer's uncommitted value stayed readable
@@ -381,17 +399,22 @@ Runs, checks and reviews.
 
 - [FeedRate.java](measurements/FeedRate.java)
 - [baseline](measurements/baseline.md): Baseline
+- [changed-tests-2.0](measurements/changed-tests-2.0.md): Of the last test changes of 2.0.0, only the chart's check had become weaker
 - [ci-on-a-slow-host](measurements/ci-on-a-slow-host.md): Seven checks failed when the host withheld a quarter of the CPU time
 - [contention-scenarios.sh](measurements/contention-scenarios.sh)
 - [deadlock-comparison](measurements/deadlock-comparison.md): Edge chasing against other ways to handle deadlocks
+- [earlier-release-notes](measurements/earlier-release-notes.md): Every fix and cost of the releases up to 1.1.0
 - [feed-and-standby](measurements/feed-and-standby.md): On a busy machine, the feed's p99 is 108 ms and a standby lags under 0.4 s
+- [figures-before-2.0.0](measurements/figures-before-2.0.0.md): The figures before release 2.0.0, with their commits
 - [final-checks](measurements/final-checks.md): The checks of version 1.0.0
 - [fleet-runs-steal.csv](measurements/fleet-runs-steal.csv)
 - [fleet-runs-zone-loss.csv](measurements/fleet-runs-zone-loss.csv)
 - [fleet-runs-zone-loss.py](measurements/fleet-runs-zone-loss.py)
+- [fleet-runs-zone-loss.svg](measurements/fleet-runs-zone-loss.svg)
 - [fleet-runs](measurements/fleet-runs.md): Runs on 12, 48 and 400 machines
 - [fleet-simulation](measurements/fleet-simulation.md): 400 and 1,000 servers in the simulator
 - [generator-capacity](measurements/generator-capacity.md): The load generator offers 500,000 payments a second from 11 cores
+- [independent-check-2.0](measurements/independent-check-2.0.md): The independent check of 2.0.0 found one wrong answer, which is fixed
 - [independent-check-of-exclusions](measurements/independent-check-of-exclusions.md): An independent check of exclusion records, the commit path, storage and the upgrade found no lost commit or wrong answer
 - [independent-check-of-new-features](measurements/independent-check-of-new-features.md): An independent check of the new features found a false success and an exhausted heap, but no wrong data
 - [independent-check-of-payments](measurements/independent-check-of-payments.md): An independent check found two double payments, both between copies with different kinds of record lifetime
@@ -399,7 +422,10 @@ Runs, checks and reviews.
 - [independent-check-of-sorted-runs](measurements/independent-check-of-sorted-runs.md): A short independent check with power losses found no lost or wrong value in sorted runs
 - [independent-check-of-the-flat-path](measurements/independent-check-of-the-flat-path.md): An independent check of the flat path found one stall, and no lost commit or wrong answer
 - [independent-check-of-upgrades](measurements/independent-check-of-upgrades.md): An independent check of upgrades, small clusters and restarts found no lost commit or wrong answer
+- [large-clusters-2.0](measurements/large-clusters-2.0.md): 48 and 400 machines with release 2.0.0
 - [large-mix.py](measurements/large-mix.py)
+- [latency-by-rate.csv](measurements/latency-by-rate.csv)
+- [latency-by-rate.py](measurements/latency-by-rate.py)
 - [manual-figures](measurements/manual-figures.md): Figures that the manual had at `3c7f0d9`
 - [memory-audit](measurements/memory-audit.md): Audit of collections and queues
 - [nine-machine-fault-runs](measurements/nine-machine-fault-runs.md): Two fault schedules on nine machines gave four violations, all of `LOCK_TIMEOUT`
@@ -409,14 +435,16 @@ Runs, checks and reviews.
 - [planted-bugs](measurements/planted-bugs.md): Can the checks fail?
 - [promise-check](measurements/promise-check.md): Independent check of the promises
 - [returning-server](measurements/returning-server.md): A resume slows the other servers, and recompilation explains only a part of it
-- [seeds-1.2.0](measurements/seeds-1.2.0.md): 22,798 of 22,800 new seeds passed after the fixes of lost commits and wrong answers
+- [seeds-2.0.0](measurements/seeds-2.0.0.md): 22,798 of 22,800 new seeds passed after the fixes of lost commits and wrong answers
+- [seeds-2.0](measurements/seeds-2.0.md): Seeds of release 2.0.0
 - [seeds-flat-path](measurements/seeds-flat-path.md): 5,619 of 5,620 new seeds passed on the flat data path
 - [snapshots-and-s3](measurements/snapshots-and-s3.md): The cost of named snapshots, and the speed of backups to S3
+- [sustained-2.0.0](measurements/sustained-2.0.0.md): Sustained rates of release 2.0.0, and what ends them
 - [sustained-baseline](measurements/sustained-baseline.md): Release 1.1.0 sustains 82,000 payments a second, and as deployed misses even 30,000 in most runs
 - [sustained-flat-path](measurements/sustained-flat-path.md): The flat data path sustains 120,000 payments a second, half of the target
 - [sustained-six-loops](measurements/sustained-six-loops.md): With six loops, payments met the SLO for a minute at 170,000 a second, and sustained no rate that was tried
 - [sustained-yielding](measurements/sustained-yielding.md): `payments-production` first sustains a rate, and `payments` holds 140,000 a second in one run of four
-- [test-changes-1.2.0](measurements/test-changes-1.2.0.md): A review of the test changes of 1.2.0 restored dropped checks, and names those that stay weaker
+- [test-changes-2.0.0](measurements/test-changes-2.0.0.md): A review of the test changes of 2.0.0 restored dropped checks, and names those that stay weaker
 - [test-changes-flat-path](measurements/test-changes-flat-path.md): A review of the flat path's test changes found four weaker checks, and no hidden regression
 - [test-changes-new-features](measurements/test-changes-new-features.md): The tests that changed with the new features are as strict, except for three promises of `restore`
 - [test-changes-urgent-work](measurements/test-changes-urgent-work.md): A review of the test changes beside urgent work found one dropped check, and no hidden regression
@@ -425,6 +453,7 @@ Runs, checks and reviews.
 - [three-server-profile](measurements/three-server-profile.md): Six leading loops limit three servers to 166,000 payments a second, with a quarter of the cores idle
 - [throughput](measurements/throughput.md): Throughput on one machine
 - [twelve-machines](measurements/twelve-machines.md): Where a hop's time goes on twelve machines
+- [unmerged-storage-trials](measurements/unmerged-storage-trials.md): Two storage changes that gained nothing
 - [upgrade-check](measurements/upgrade-check.md): Upgrades after a crash, the archive, and the shortened manual
 - [wait-depth](measurements/wait-depth.md): The capacity of group transfers
 - [where-the-time-goes](measurements/where-the-time-goes.md): Where a payment's time goes
@@ -440,20 +469,24 @@ Patches that were not merged. Each applies to its base commit with `git apply`.
 - [ExclusionModel.java](experiments/ExclusionModel.java)
 - [LeaderBench.java](experiments/LeaderBench.java)
 - [LoopBench.java](experiments/LoopBench.java)
+- [OpenScans.java](experiments/OpenScans.java)
 - [SeedSweep.java](experiments/SeedSweep.java)
 - [SlowPlacementLeader.java](experiments/SlowPlacementLeader.java)
 - [TlsCost.java](experiments/TlsCost.java)
 - [backup-conditions](experiments/backup-conditions.patch). Base commit: 7925a5c9
 - [batch-priority.sh](experiments/batch-priority.sh)
 - [call-backlog](experiments/call-backlog.patch). Base commit: 283af52e
+- [catch-up-credit](experiments/catch-up-credit.patch). Base commit: 5196f2e7
 - [client-prepares](experiments/client-prepares.patch). Base commit: bc568736
 - [commit-attempts-quiet-adds](experiments/commit-attempts-quiet-adds.patch). Base commit: 000ecc4a
 - [commit-designs-switch](experiments/commit-designs-switch.patch). Base commit: bc568736
 - [congestion-slow-baseline](experiments/congestion-slow-baseline.patch). Base commit: dabacd40
 - [count-elections.sh](experiments/count-elections.sh)
 - [cycle-lifetime-off](experiments/cycle-lifetime-off.patch). Base commit: e4e2f338
+- [deep-pipelines.py](experiments/deep-pipelines.py)
 - [deferred-follower-coalescing](experiments/deferred-follower-coalescing.patch). Base commit: 94592b37
 - [direct-local-calls](experiments/direct-local-calls.patch). Base commit: e5b7bcce
+- [exclusion-records](experiments/exclusion-records.patch). Base commit: f156114a
 - [failure-reasons](experiments/failure-reasons.patch). Base commit: b521a98b
 - [fewer-periodic-packets](experiments/fewer-periodic-packets.patch). Base commit: 2ef02320
 - [fleet-loops](experiments/fleet-loops.patch). Base commit: bc568736
@@ -479,17 +512,22 @@ Patches that were not merged. Each applies to its base commit with `git apply`.
 - [resp-throughput-io-threads](experiments/resp-throughput-io-threads.patch). Base commit: 38d735d5
 - [rocksdb-tuning-ingestion](experiments/rocksdb-tuning-ingestion.patch). Base commit: 5d76d6d8
 - [routine_operations.py](experiments/routine_operations.py)
+- [sample-stalls.py](experiments/sample-stalls.py)
+- [saturation-fresh-reports](experiments/saturation-fresh-reports.patch). Base commit: c2bd2155
 - [second-participant-emulation](experiments/second-participant-emulation.patch). Base commit: f7481a4b
 - [send-thread](experiments/send-thread.patch). Base commit: 9793e33e
 - [settled-counter-reviews](experiments/settled-counter-reviews.patch). Base commit: e5b7bcce
 - [settlements-trace](experiments/settlements-trace.patch). Base commit: 2b7dd066
 - [slow-machines-allowance](experiments/slow-machines-allowance.patch). Base commit: 25461fbc
+- [snapshot-cpu.sh](experiments/snapshot-cpu.sh)
 - [stall-trace](experiments/stall-trace.patch). Base commit: f1555e68
+- [steal-weight](experiments/steal-weight.patch). Base commit: bbc25c32
 - [store-threads.py](experiments/store-threads.py)
 - [stripe-release](experiments/stripe-release.patch). Base commit: 0e43273a
 - [suspended-retries](experiments/suspended-retries.patch). Base commit: 6122c56c
 - [thread-shares.sh](experiments/thread-shares.sh)
 - [turn-pacing](experiments/turn-pacing.patch). Base commit: 34bb33cc
+- [uneven_servers.py](experiments/uneven_servers.py)
 - [urgent-work-trace](experiments/urgent-work-trace.patch). Base commit: 47288015
 - [withdrawal-trigger](experiments/withdrawal-trigger.patch). Base commit: 01e0593c
 - [young-cursors](experiments/young-cursors.patch). Base commit: e5b7bcce

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.probekv</groupId>
     <artifactId>probekv-parent</artifactId>
-    <version>1.2.0</version>
+    <version>2.0.0</version>
   </parent>
   <artifactId>probekv-junit</artifactId>
   <description>A JUnit extension that gives each of an application's tests an empty store</description>
@@ -24,9 +24,11 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <!-- The application selects the version. A transitive one could differ from its engine's. -->
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter-api</artifactId>
+      <scope>provided</scope>
     </dependency>
   </dependencies>
 </project>

@@ -33,6 +33,10 @@ class CommandProcess(subprocess.Popen[bytes]):
         return self.output_path.read_text(errors="replace").strip()
 
     def kill_when(self, condition: Callable[[], object], description: str) -> None:
+        self.pause_when(condition, description)
+        self.kill()
+
+    def pause_when(self, condition: Callable[[], object], description: str) -> None:
         """Runs the process in steps of 20 ms, so that it cannot finish while condition is being checked."""
 
         def run_step() -> object:
@@ -42,7 +46,6 @@ class CommandProcess(subprocess.Popen[bytes]):
             return condition()
 
         require_setup(wait_until(run_step, 120, interval_seconds=0), f"timeout while waiting for {description}")
-        self.kill()
 
 
 def parse_status(output: str) -> Any:

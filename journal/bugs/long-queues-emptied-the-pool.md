@@ -1,6 +1,6 @@
 # Long queues on all wallets emptied the permit pool, and group transfers never recovered
 
-**One cause is fixed, and real machines are [better but not cured](#the-fix-on-twelve-machines).**
+**This fixed one cause, and left real machines [better but not cured](#the-fix-on-twelve-machines). [The other](stripes-inflated-the-pool.md) was found later.**
 
 ## Symptom
 

@@ -14,4 +14,7 @@ A server whose join and removal were both lost, and that never learned of the re
 At cluster version 1 the counter of ids cannot skip, because 1.0.0 would not follow. A join's command carries its id, so the leader chooses one above the list instead.
 A replica that runs 1.0.0 drops the list, and gives out ids as that release did.
 
+**A second loss** replaced that version by a later one, so a server that was down through both was taken for removed. Each cluster epoch now has its map version,
+and the first loss of the placement group after the server's own map decides. The epochs are in every map, so that also survives a loss of all three disks.
+
 **Test.** `LostJoinTest`.

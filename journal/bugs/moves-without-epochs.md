@@ -35,11 +35,29 @@ otherwise stop all servers of 1.0.0, or end the rollback of an unfinalized 1.1.0
 **Cost at 1,000 servers.** A new leader decodes at most 1,024 home values. A migration locks one counter like a put, once in its life, and a server's loop runs four at a time.
 A server with a directory of version 1 opens one connection to each member, once, and waits at most 5 s.
 
+## A home value from before the migration
+
+The loss came first, or both shards resume from such disks. Let the stripe have 5 and the home value 5. Either the credits moved, or the home value had 5 others.
+The bytes are equal, so no value is right in both cases. The surviving credits used to count, and 7 became 12 in the simulator.
+
+| Option | Result |
+|---|---|
+| Count them, and warn | Still a wrong balance, from which a debit can succeed |
+| Drop them | Loses a merchant's whole balance where the survivor was current |
+| Refuse the `accept-loss` | Stops a whole shard for a few keys, and the stripe's shard does not know its home values |
+| **Refuse every use of that counter's value** | Chosen. A put or delete needs no value, and ends it. |
+
+`UncertainCounters` has the rule: the home value has no entry for epoch 0 of a listed stripe, that stripe has credits of epoch 0, and a cluster epoch has resumed its slot.
+Migrations and merges obey it too, because they would make the guess permanent. Losses that an earlier release accepted are left alone: that release has already served its sum.
+A cluster without an accepted loss pays one test of an empty list for each gathered counter.
+
 ## Remaining
 
-- The home value is from before the migration too: the loss came first, or both shards resume from such disks. Let the stripe have 5 and the home value 5.
-  Either the credits moved, or the home value had 5 others. The bytes are equal, so no rule is right in both cases. The surviving credits count, as before.
-- A survivor whose log ends within the second in which the servers of 1.1.0 learned of their finalization. One that had not yet could make an unrecorded move after another's recorded one.
+- **An unrecorded move after a recorded one cannot be detected.** In 1.1.0, puts and merges keep existing epochs at any version, but funding records its move only if its own server knows of the finalization.
+  So let another server's put begin the epochs, let m credits arrive, and let the home leader fund them before it learns the version. In run 1, the home value was h before that, and the stripe's survivor ends just before the funding.
+  In run 2, the put wrote h + m, and no funding follows. Both leave equal bytes in both shards' stores, and the counter is h + m in one and h + 2m in the other.
+  Run 2 is the normal state of every counter of 1.1.0, so a refusal would hit each one with unmoved credits, at every `accept-loss` during the upgrade. A second migration with a marker would protect only home values written after it.
+  It takes a counter near its floor, and a survivor that stopped in the second of that finalization and never caught up. The documents list it under the half-applied transactions of `accept-loss`.
 - If 1.1.0 began a stripe's epochs with a funding, credits that arrived during that transaction count as moved, for a survivor whose log ends just then.
 
-**Tests.** `UpgradedStripeLossTest` rewrites prepares to those of version 1. Without the fix, four of its five cases fail. `checks/bugs/upgrade` opens real directories.
+**Tests.** `UpgradedStripeLossTest` rewrites prepares to those of version 1. Without the migration, four cases fail, and without the refusal, two others. `checks/bugs/upgrade` opens real directories.

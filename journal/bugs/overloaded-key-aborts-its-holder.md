@@ -41,3 +41,6 @@ and rising before, and is 94, 63 and 113 ms; at 3,600 it rises more slowly than 
 ## Open
 
 The limit follows the number of marked keys, so it is too low just after a start with skewed keys: the second row above commits 600 to 1,100 a second where the fee accounts allow about 1,700.
+
+With `--task-micros`, which charges each input of a loop, the simulator collapses too. With hops of 0.4 ms and 50 µs, it commits all of 1,300 a second. Offered 2,600, it commits 1,271, 715, 180, 136 and 144 in the
+first five seconds, and 600 to 680 from then on. `OpenOverloadBugsTest` expects that failure.

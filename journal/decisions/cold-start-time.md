@@ -107,7 +107,7 @@ It replaces `StartupReadings`, with its special cases for learners and zones, an
 ## Messages
 
 Each server reports to the three lowest ids that answer, and to one peer and one lower id in rotation. Replies name the sender's collectors, so a missing zone of low ids costs a few rounds, and not one per id.
-Any server with enough reports decides, so a wrong choice of collectors costs only time. Clock readings in the simulator, with four shards per server and starts spread over 3 s:
+Any collector with enough reports decides, so a wrong choice of collectors costs only time. Clock readings in the simulator, with four shards per server and starts spread over 3 s:
 
 | Servers | Case | Peak per server and second, before | Now | Pairs that exchange any, before | Now |
 |---|---|---|---|---|---|
@@ -130,9 +130,7 @@ and the map, and only if it is not waiting. So the five cases remain possible fo
 
 ## Limits
 
-- A starting server trusts the time of any running one. Without that, two voters could not resume beside a stopped shard. That time is behind if the running server's monotonic clock
-  stood still, as in a suspended machine, or if it was cut off while the others restarted with later wall clocks.
-- Several servers can decide at once, from different wall clocks. All their times are above every earlier commit, and they adopt the highest within message delays. Servers that cannot exchange messages have no bound on their difference.
+- A starting server trusts the time of a running one, unless that [has missed a cold start or may have been suspended](../bugs/stale-time-of-running-server.md). That entry also makes one server decide.
 - A report counts for 1 s from its arrival. One that has waited in the socket of a paused server counts as fresh.
 
 ## Checks

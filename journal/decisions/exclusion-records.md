@@ -1,5 +1,7 @@
 # A voter whose quorums must include one other voter can recover from that voter alone
 
+**Removed before its release,** because it can lose commits: see [recovery-needs-all-voters.md](recovery-needs-all-voters.md).
+
 ## Problem
 
 A rebooted replica cannot prove that its disk is current, so it [asks all members](replica-recovery.md). While a zone of 400 machines is down, each reboot among the other 267 therefore stops

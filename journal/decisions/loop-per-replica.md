@@ -1,4 +1,8 @@
-# One loop for each replica lowers latency on 12 cores, but the cores then bind
+# One loop for each replica lowers latency in bursts, but three loops are better over five minutes
+
+**Decision.** Local clusters have three loops on four CPUs again, like `probekv server`. `--loops 6` still selects a loop for each replica. Both held 140,000 payments a second for five minutes
+in one VM, [one run each](../measurements/sustained-2.0.0.md). Three loops had a p99 of 12 to 17 ms at 67 µs a payment, and six had 19 to 43 ms at 76 µs. Six loops leave 1.2 cores idle
+instead of 2.4, so merges compete with them. The rest of this entry is the earlier choice of six, from steps of 5 s, which end before the first merge.
 
 **Problem.** With three loops and six shards, each leading loop also followed a shard and was 98% busy, while a server's third loop was a third busy.
 
@@ -8,13 +12,13 @@
 |---|---|
 | Move a replica to another loop when its role changes | Not built. Its Raft state, log writer, value table and every message's route belong to a loop, and would move during a failover. |
 | A fixed table for each server, with all followers on one loop | Not built. It would save about 2 µs of wake-ups against the next row (estimated), and after a failover that one loop would lead as well. |
-| **As many loops as shards** | Chosen for local clusters of three servers. It needs no new mechanism: the kernel balances the threads, and a survivor leads each further shard on a thread of its own. |
+| **As many loops as shards** | Chosen at first for local clusters of three servers. It needs no new mechanism: the kernel balances the threads, and a survivor leads each further shard on a thread of its own. |
 | Nine shards, so that every loop leads | The lowest p99 up to 160,000 a second, but 5 µs dearer at saturation, because more payments use two shards. |
 | Nine loops and nine shards | The worst p99 at 140,000 and 160,000 a second: 27 threads wait for 12 cores. |
 
 Loops of equal index connect to each other. So with a loop for each shard, a leader's peers are always following loops, which then read and decode its prepares for the other leaders.
 
-The default applies while the leaders leave half of the CPUs to other threads, and each server has 1 GiB. `probekv server` keeps three quarters of its CPUs, since it does not know the shards when it starts.
+That default applied while the leaders left half of the CPUs to other threads, and each server had 1 GiB. `probekv server` keeps three quarters of its CPUs, since it does not know the shards when it starts.
 In larger clusters a server's shard ids are arbitrary, and would collide on its loops.
 
 ## Measurements
@@ -44,7 +48,7 @@ All four committed about 197,000 a second in the last step. Later runs of six lo
 9 µs more at 140,000 a second, and use about 10.3 cores at every rate from there on. That leaves compaction less room, and the [sustained runs](../measurements/sustained-six-loops.md) missed.
 `payments-production` is undecided, and twelve loops on 24 cores were not timed; they only passed an audit through a kill and a restart.
 
-With more loops than CPUs, the mean busy share that `status` uses for its warning about a zone's loss stays near 45%, so that warning does not appear.
+With more loops than CPUs, the mean busy share that `status` uses for its warning about a zone's loss stays near 45%, so that warning did not appear. A server now reports the utilization of its CPUs instead if that is higher, up to three times its loops', so that other processes cannot make an idle server look busy.
 
 ## Runs that measured the host
 

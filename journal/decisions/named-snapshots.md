@@ -35,7 +35,7 @@ A settlement needs the balances at a cut-off, for days, from many workers. Repli
 
 Scans and named snapshots share the hook before each write, the read of a view with its earlier values, the page builder and the read queue. A scan
 keeps its private set of values. Its timestamp is in the past, so values written since then have no stamp for it; it may cover one slot; a shard may have
-64 of them; and release 1.1.0 must read that format during an upgrade. I meant to replace it, and did not.
+64 of them; and release 1.1.0 must read that format during an upgrade. I meant to replace it, and did not. scans-share-layers.md later limited it to a scan's first writes.
 
 ## Bugs that the model test found
 

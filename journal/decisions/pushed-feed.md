@@ -49,3 +49,7 @@ A page has at least one commit, so it can exceed its credit by 9 MiB, and JSON e
 commit exhausted a heap of 768 MiB. Such pages are now charged to a budget of all readers, and heavily escaped commits use base64.
 
 The generator's new consumer threads locked the monitor of the test's feed, which made `AuditTest` hang. I had run only the feed's tests before the merge.
+
+The merge needs a page of every shard, so a backlog of large commits on 32 shards never fitted that budget, and `FEED.READ` kept failing. Dropping a page
+that does not fit would send each one many times. Instead, a shard now ends the page before a large commit until the reader's cursor is directly before it.
+That costs two round trips for each such commit, so the Java client and the standby, which may be far away, do not ask for it.

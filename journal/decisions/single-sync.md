@@ -34,3 +34,26 @@ On three servers at 90,000 payments a second, p50 with two calls and with one wa
 In a second pair of runs it was 8.3 and 9.8 ms, and 9.2 and 64 ms, where the runs with one call followed a stall of the disk. Those four comparisons show only the noise.
 
 The batches of one frame now also share one task on their loop, instead of one each. That was not timed.
+
+## What the missing call can lose
+
+**It can lose an acknowledged commit where 1.1.0 stops.** A commit is on A and B only. B's last frames are destroyed, and its sync counter is gone. Then either A is down and an operator runs `trust-disk` on B,
+or A's disk is lost too. Release 1.1.0 refuses the command in the first case, and waits for `accept-loss` in the second. `checks/bugs/storage/trust-disk-with-zeroed-tail.py` read the older value after `kill -9`.
+
+**Fix.** Between a frame's sync and its acknowledgement, its sequence is written to `acknowledged-sequence`, without a sync. The page cache keeps it through a kill, a new container and an orderly reboot,
+so those now detect exactly what 1.1.0 does. The cost is one write of 16 bytes for each frame, which was not timed. An invalid file is ignored, so a power loss raises no false alarm.
+A start deletes the file once `synced-sequence` has the verdict, because a shortened log reuses its sequences.
+
+**A power loss or a kernel crash remains, and one sync cannot cover it.** A power loss during a sync can keep any subset of its writes. Keeping all but the frame leaves the same bytes as finishing the sync and then destroying the frame.
+The first must count as intact, or an ordinary power loss of two servers would need `accept-loss`. So only a write that is ordered after the frame's sync, and durable before the acknowledgement, tells them apart.
+
+One sync stays, because that case needs a disk that breaks `fdatasync`, and a second failure.
+
+| Option for that case | Verdict |
+|---|---|
+| The second `fdatasync`, as in 1.1.0 | Exact. It costs the first row of the table above: 0.8 ms of p50 and 2% of the CPU. In `SharedLog.syncBatches`, always save the sequence. |
+| A mark in the same sync | A power loss can keep the mark without the frame, which is the false alarm above. |
+| A copy of the frame in the same sync | It doubles the log's writes, and misses the destruction of both copies. |
+| Commit on three frames, or on two with their marks | Exact, but each commit waits for the slower follower, which a large cluster serves only every 100 ms. |
+| Refuse `trust-disk` after every power loss | That is the command's purpose. |
+| Save the sequence more often | The frames that only two voters have are the newest ones, so it gains little. |

@@ -133,3 +133,33 @@ kept the same phase. Jitter shortened the peaks, but the mean stayed above the l
 
 **The assertion therefore does not hold in every seed.** That needs a limit fitted between slowdowns of 10 and 13, whose seconds overlap, and would withhold a verdict
 that lowers p99. At 13, all of seeds 1 to 10 evacuate the server; in seed 3, which had four before, balancing adds a fifth transfer.
+
+## Shedding on stale reports
+
+When three servers became saturated together, the first to report it could shed its leaderships onto the others. Their reports were up to 2 s old, and showed 1 to 22% of utilization.
+
+| Option | Seeds of 120 with a transfer in the first 3 s |
+|---|---|
+| Before: a confirmation of 500 ms | 12 |
+| [Also await later reports of two unsaturated servers](../experiments/saturation-fresh-reports.patch) | Not counted. A straggler then missed `SheddingTest`'s 2 s. |
+| No shedding while the median utilization rises | 6 |
+| A confirmation that is 2 s longer while the median rises or is under 10% (chosen) | 0 |
+
+A step from a steady load above 10% to uniform saturation still has only the 500 ms.
+
+Two other causes of failing seeds remain, counted before that change. In 2 of 36 seeds, three machines that are seven times slower hold an election that no transfer started.
+In 6 of 36, a loop that is ten times slower also loses its last leadership. The three that were traced had the verdict [at the limit](#a-fourth-transfer).
+
+## Weighing steal time in the balance
+
+On twelve machines a server lost half of its CPU time, and kept its leaderships because two others lost a third. [This patch](../experiments/steal-weight.patch) multiplies a server's load by the median server's share of time, divided by its own.
+
+Twelve simulated servers had 15% steal time, two 33% and one 50%. Cells are failed payments from 8 to 32 s at 16,000 a second:
+
+| | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| Without | 13,566 | 0 | 11,065 |
+| With | 8,944 | 0 | 11,065 |
+
+It changed one run of three, and ended no refusals, so it was not kept. A server's shards share their two other servers, which are the only receivers; the other nine cannot help without a replica move.
+Even a verdict does not end the refusals, since one receiver then leads eight shards. `OpenFleetBugsTest` shows the kept leaderships.

@@ -17,9 +17,22 @@ all rounds on JDK 17, on a busy machine. The first rounds include compilation.
 Servers now use BoringSSL. The Java client keeps the JDK's TLS, because its API takes an `SSLContext` and applications bring their own Netty.
 A native JCE provider was not tried: it would replace the ciphers but keep the JDK's engine.
 
-**Costs.** BoringSSL's default signature algorithms lack P-521 and Ed25519; that is from memory of its source, and was not tested. A server whose own or
-whose authority's key is of such a kind keeps the JDK. A client with such a key under a common authority needs the documented option. `probekv certs` issues only P-256.
-The library adds about 9 MB to the archive.
+**Cost.** The library adds about 9 MB to the archive.
+
+## Clients with other keys
+
+BoringSSL's request for a certificate lists only RSA, P-256 and P-384. `ClientKeyTypesTest` confirmed that a client with an Ed25519 or Ed448 key then
+sends none, and one with P-521 fails its handshake, although 1.1.0 accepted them. A server selects its provider before it sees the key.
+
+| Option | Result |
+|---|---|
+| Set BoringSSL's verification algorithms | netty-tcnative 2.0.85 has no such call, and its library exports no symbol of BoringSSL. |
+| Use the JDK after a host's first failure | Each such client fails once after every restart. |
+| Use the JDK unless `probekv certs` created the authority | `openssl` can issue any key from that authority. |
+| Use the JDK unless the client announces common keys, by ALPN | Chosen. Peers and `withCredentials` announce them, so `payments-production` keeps BoringSSL. |
+
+**Costs.** Stock RESP clients, clients of 1.1.0 and `withSslContext` announce nothing, and pay the table's JDK column again, as in 1.1.0. `--resp-native-tls` restores the gain for RESP.
+While a server's certificate is renewed from a common key to another, a server that still has the old files cannot open a new connection to it.
 
 ## Renewed client certificates
 

@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * An exhaustive model of the exclusion records of journal/decisions/exclusion-records.md. Run
- * {@code java -Xmx6g ExclusionModel.java [BOUNDS|rules]...}.
+ * {@code java -Xmx6g ExclusionModel.java [BOUNDS|MUTATION|rules]...}.
  *
  * <p>It has voters A, B and C, a learner L that one entry can promote into a joint membership, a
  * replaced process D, and a majority of witnesses as one register for each record. A request and
@@ -27,7 +27,7 @@ public final class ExclusionModel {
           "a recovery ends without a commit that the lost disk may have applied",
           "the replaced process applies an entry that its successor takes for new");
 
-  /** Each removes one rule. The last adds a fault beyond the assumptions. */
+  /** Each removes one rule. The last three add a fault beyond the design's assumptions. */
   enum Mutation {
     NONE(0, 0, false),
     RECOVERY_NEEDS_NO_RECORD(1, 1, false),
@@ -46,7 +46,9 @@ public final class ExclusionModel {
     AUTHOR_DOES_NOT_ADOPT(1, 2, false),
     RECOVERING_HOLDER_KEEPS_RECORDS(1, 2, false),
     RECORD_OF_THE_HOLDER_IS_NOT_REVOKED(2, 2, true),
-    TWO_DISKS_ARE_OLD_AT_ONCE(1, 2, false);
+    TWO_DISKS_ARE_OLD_AT_ONCE(1, 2, false),
+    OPERATOR_RELEASES_AUTHOR(1, 1, false),
+    THIRD_VOTER_MEETS_REPLACED_PROCESS(1, 2, true);
 
     final Bounds bounds;
 
@@ -57,7 +59,7 @@ public final class ExclusionModel {
 
   /**
    * {@code hasDuplicate} lets the process whose disk is replaced first keep running. With a second
-   * disk fault, C is absent throughout.
+   * disk fault and any records, C is absent throughout.
    */
   record Bounds(
       int maxTerm,
@@ -69,7 +71,7 @@ public final class ExclusionModel {
       boolean hasPromotion,
       boolean hasSnapshots) {
     boolean isThirdVoterAbsent() {
-      return hasDuplicate && diskFaultCount > 1;
+      return hasDuplicate && diskFaultCount > 1 && recordCount > 0;
     }
   }
 
@@ -91,6 +93,7 @@ public final class ExclusionModel {
     REVOKE,
     REVOKE_WITHOUT_REPLY,
     REVOKE_AT_WITNESSES,
+    TRUST_DISK,
     ASK,
     CATCH_UP,
     FINISH_RECOVERY
@@ -223,6 +226,7 @@ public final class ExclusionModel {
     if (server != LEARNER && incarnation > state[block + CLAIMS + server]) {
       state[block + CLAIMS + server] = (byte) incarnation;
       state[block + COUNTED + server] = 0;
+      state[block + ANSWERED + server] = 0;
     }
   }
 
@@ -307,7 +311,10 @@ public final class ExclusionModel {
   }
 
   boolean isActive(byte[] state, int process) {
-    return isPresent(state, process) && !(process == 2 && bounds.isThirdVoterAbsent());
+    return isPresent(state, process)
+        && (process != 2
+            || !bounds.isThirdVoterAbsent()
+            || mutation == Mutation.THIRD_VOTER_MEETS_REPLACED_PROCESS);
   }
 
   static boolean isPresent(byte[] state, int process) {
@@ -405,6 +412,11 @@ public final class ExclusionModel {
         next[DECISIONS + id] = REVOKED;
         next[block + OWN + id] = 0;
         visitor.visitSuccessor(next, Action.REVOKE_AT_WITNESSES, process, process);
+      }
+      if (state[block + OWN + id] != 0 && mutation == Mutation.OPERATOR_RELEASES_AUTHOR) {
+        byte[] next = state.clone();
+        next[block + OWN + id] = 0;
+        visitor.visitSuccessor(next, Action.TRUST_DISK, process, process);
       }
       if (state[IS_OFFER_IN_FLIGHT + id] == 1 && state[HOLDERS + id] == process) {
         visitStore(state, process, id, visitor);
@@ -612,8 +624,8 @@ public final class ExclusionModel {
     int peerBlock = getOffset(peer);
     int peerServer = getServer(state, peer);
     int peerPosition = getPosition(state, peerBlock);
-    int answerCount = state[block + ANSWERED + peerServer];
     byte[] next = exchangeClaims(state, process, peer);
+    int answerCount = next[block + ANSWERED + peerServer];
     next[peerBlock + IS_UNSYNCED] = 0;
     observeTerm(next, block, state[peerBlock + TERM]);
     if (answerCount > 0 && peerPosition > getPosition(state, block)) {
@@ -931,6 +943,9 @@ public final class ExclusionModel {
         for (Mutation mutation : Mutation.values()) {
           isExpected &= mutation == Mutation.NONE || checkSafety(mutation.bounds, mutation);
         }
+      } else if (Character.isUpperCase(argument.charAt(0))) {
+        Mutation mutation = Mutation.valueOf(argument);
+        isExpected &= checkSafety(mutation.bounds, mutation);
       } else {
         int[] values = Arrays.stream(argument.split(",")).mapToInt(Integer::parseInt).toArray();
         Bounds bounds =

@@ -1,4 +1,4 @@
-"""Draws docs/zone-loss.svg from the CSV file beside this script, which holds run 34 of fleet-runs.md.
+"""Draws fleet-runs-zone-loss.svg from the CSV file beside this script, which holds run 34 of fleet-runs.md.
 
 Usage: python3 journal/measurements/fleet-runs-zone-loss.py
 """
@@ -99,7 +99,7 @@ def main() -> None:
     script_path = Path(__file__).resolve()
     with script_path.with_suffix(".csv").open(newline="") as csv_file:
         rows = [{column: float(text) for column, text in row.items()} for row in csv.DictReader(csv_file)]
-    (script_path.parents[2] / "docs" / "zone-loss.svg").write_text("\n".join(draw_chart(rows)) + "\n")
+    script_path.with_suffix(".svg").write_text("\n".join(draw_chart(rows)) + "\n")
 
 
 if __name__ == "__main__":

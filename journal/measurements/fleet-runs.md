@@ -230,7 +230,7 @@ The runs below used the data of that load, about 98% of 2 billion keys.
 |---|---|---|---|
 | 19 | `58c2977` | 127,759/s for 300 s, p50 207 ms, p99 10.7 s, 15% failed. No fault was injected. | Passed, with 621,106 unknown outcomes. 9 of 47,669 cycles took over 2 s. |
 | 20 | `213006c` | One generator's figures: 99.4% of its rate for 300 s, 0.8% failed; the median second had p50 89 ms and p99 5.9 s | **None.** Stopped at second 530, to leave time for run 21. |
-| 21 | `1e036e7` | 148,924/s for 120 s, p50 94 ms, p99 6.2 s, 0.9% failed. [Performance](../../docs/performance.md#400-servers) has the faults and the overload. | Passed, with 2,817 unknown outcomes. 2 of 36,013 cycles took over 2 s. |
+| 21 | `1e036e7` | 148,924/s for 120 s, p50 94 ms, p99 6.2 s, 0.9% failed. [Performance](figures-before-2.0.0.md#400-servers) has the faults and the overload. | Passed, with 2,817 unknown outcomes. 2 of 36,013 cycles took over 2 s. |
 | 22 | `570cb45` | 149,514/s for 60 s, p50 54 ms, p99 3.7 s, 0.7% failed | Passed. No cycle took over 2 s. |
 
 **Run 19: no counter was striped, and relays were gone.**
@@ -456,7 +456,7 @@ The hosts also stole 4 to 9% of the median server's time, and 30 to 57% of the w
 One cluster of 48 two-core servers with pre-touched heaps, 20 two-core generators and one machine for the operator's commands, for 28 core-hours.
 The servers ran `7afe1bf` unchanged. The generators had a [patch](../experiments/failure-reasons.patch) that counts error messages. The four runs followed each other
 on the same data, once each, so only the first began with cold JVMs and without stripes. All four audits passed, and no server exited.
-[Performance](../../docs/performance.md#faults-on-48-servers) has the commands.
+[Performance](figures-before-2.0.0.md#faults-on-48-servers) has the commands.
 
 ### Run 28: a spike with 3,300 merchants
 
@@ -619,7 +619,7 @@ One build's steps differ by 2 to 6% in CPU, so a smaller cost would not show. Ne
 
 ### Run 34: faults
 
-This repeats run 30 on the `6c93850` servers of run 33, after the other build's were killed. [Performance](../../docs/performance.md#faults-on-48-servers)
+This repeats run 30 on the `6c93850` servers of run 33, after the other build's were killed. [Performance](figures-before-2.0.0.md#faults-on-48-servers)
 has the command and the chart. [A script](fleet-runs-zone-loss.py) draws it from the [figures of each second](fleet-runs-zone-loss.csv). Those are the
 output of `bin/bench-summary --timeline`, which merges all generators' histograms and counts a payment in the second in which it ends.
 

@@ -24,7 +24,33 @@ The threads' CPU time was sampled four times a second in the default run.
 - Their log threads rose from 30 to 45 ms in 250 to 50 to 60, presumably for the reads of old entries.
 - **Wrong guess: deoptimization is the whole cause.** Without uncommon traps, every resume still missed. The lower priority helped twice, but that run's other seconds were too noisy to tell.
 
-Not tried: a smaller first burst. `CatchUpPacer` starts with up to 1 MiB of credit for each group, and up to 8 MiB from the pause's first second may wait to be sent. Nor a warm-up that includes a failover and a catch-up.
+## The first burst and the compilers
+
+Three servers with one loop each shared three CPUs of a busy machine, at 12,000 payments a second. Server 3 paused three times for 3 s, and led shards only before the first.
+
+```sh
+probekv bench --customers 50000 --warmup-seconds 25 --heap-mb 1024 --loops 1 --client-threads 1 --cpus 11-13 --rate 12000:25 \
+  --fault 1:pause:3,4:resume:3,10:pause:3,13:resume:3,19:pause:3,22:resume:3
+```
+
+**The first resume discards the hot code of all three servers.** In one logged run, each running server lost about 30 C2 methods within 0.5 s, and the resumed one over 70. They include `PeerConnection.channelRead`, `LogSender.sendEntries`
+and Netty's outbound buffer, whose branches for stale terms and full sockets had never run. In that half second the compilers took about 0.6 s of the 1.5 s of CPU, and the reads of old entries 0.1 s. The loops waited for a CPU half of the time.
+
+| Variant | p99 in the second of the first resume, ms | Of the second | Of the third |
+|---|---|---|---|
+| Default | 82, 123, 113, 143, 99, 87 | 59, 52, 36, 74, 70, 35 | 16, 198, 27, 25, 23, 26 |
+| `CatchUpPacer` keeps 128 KiB of credit instead of 1 MiB | 35, 128, 90 | 25, 20, 36 | 13, 27, 34 |
+| 32 KiB of credit, batches of 32 KiB, a window of 256 KiB | 684, 71, 207, 183, 51, 80 | 33, 19, 33, 21, 9, 14 | 10, 9, 15, 15, 11, 8 |
+| C2's threads in `SCHED_IDLE` | 170, 170, 84 | 33, 27, 46 | 46, 21, 26 |
+| The last two together | 88, 23, 57 | 18, 28, 15 | 36, 25, 8 |
+| No credit is saved before a catch-up ([patch](../experiments/catch-up-credit.patch)) | 101, 98, 92 | 22, 39, 46 | 14, 22, 18 |
+
+The variants alternated, except the last, whose runs followed each other. Four of the 24 runs also exceeded 50 ms in a second without a resume.
+
+**A smaller burst helps the later resumes, and no variant fixes the first,** which is the usual one in production. None was merged. The two smaller limits also cap a group's catch-up at about 10 MB/s or less, by calculation,
+which a busy shard can exceed. The patch has no such cap, but no test of its own, and its gain is near the noise.
+
+Not tried: a warm-up that includes a failover, a full socket and a catch-up, so that those branches are compiled from the start. Nor servers with spare CPUs for their compilers, or a restart.
 
 ## Twelve idle CPUs at 72,000 payments a second
 

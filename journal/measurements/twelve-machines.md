@@ -110,3 +110,25 @@ The simulator says that the convoy of group transfers is fixed. On the twelve ma
 
 Before the cut there was no convoy of lock timeouts, but about 700 payments a second kept failing at a floor that had carried them before the stall. After the cut, lock timeouts returned at about 2,400 a second.
 In the cut, one server lost 60% of its CPU time, and its shards had no third replica to avoid it with. **Recovery after a stall, and a zone's loss without failures, both remain missed.**
+
+## Fourth question
+
+The permit pool counted every stripe of a settled merchant as a congested key. Only the simulator shows that its fix ends the collapse, and it was wrong about the previous fix. One machine has neither these round trips nor
+the rate. On the same twelve servers and six generators, do group transfers now recover after a delay of 100 ms, and what does a zone cut cost? Does 150,000 a second then hold for five minutes, with the default six loops or with three?
+
+### They recover, and a zone cut fails no payment
+
+`cfa342f4` ran on new machines, with four-core generators. Their own delay had a p99 of 10 to 23 ms, which is part of each latency, and flagged most minutes as limited by the generator. The median server's steal time was 4 to 9%, and the highest 11 to 30%.
+The pool counted exactly 2,000 keys. The audits of 68 and 47 million payments passed.
+
+| At 150,000/s | Committed/s | p50 ms | p99 ms | Failed | Floor: p50, p99 | CPU a payment, µs |
+|---|---|---|---|---|---|---|
+| Defaults, minutes 1 to 5 | 149,875 to 150,015 | 23 to 26 | 88, 116, 95, 78, 69 | 0, 0, 0, 0, 54 | 12 to 15, 32 to 53 | 194 to 200 |
+| Three servers are delayed by 100 ms for 10 s | About 112,000 | 23 to 34 | 492 to 1,568 | 406,551, none later than 2 s after its end | | |
+| A zone is cut off for 60 s | 149,962 | 24 | 443, 915 and 830 in three seconds, then about 55 | 0 | 12, 43 | 145 |
+| The 18 s after its return | About 150,000 | 30 to 52 | 92 to 719 | 3,476 | 16, 72 | 155 |
+| `--loops 3` and one client thread, minutes 1 to 5 | 148,803 to 150,100 | 19 to 26 | 253, 309, 215, 370, 114 | 63,005, 652, 0, 73,621, 101 | 13 to 20, 52 to 84 | 148 to 155 |
+
+- **The collapse is gone.** The SLO is still missed in every minute. Only some seconds had a p99 under 50 ms.
+- Most refusals in the delay and at the zone's return came from the prepare limit.
+- **Three loops use a quarter less CPU, and had the worse tail.** That run had more steal time, up to 40%, and one client thread, so it does not show that three loops are worse. It gives no reason to change the default.

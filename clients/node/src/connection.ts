@@ -38,7 +38,7 @@ export interface ConnectionOwner {
   readonly host: string;
   readonly port: number;
   /** The connection has waited for a reply for half of the failover timeout. */
-  handleSilence(): void;
+  handleResponseTimeout(): void;
   handleFailure(): void;
 }
 
@@ -46,7 +46,7 @@ export class Connection {
   isOpen = true;
   readonly #redis: Redis;
   readonly #ready: Promise<void>;
-  readonly #silenceTimer: NodeJS.Timeout;
+  readonly #responseTimer: NodeJS.Timeout;
   #isReady = false;
   #isCorked = false;
   #pendingCount = 0;
@@ -71,7 +71,7 @@ export class Connection {
     });
     this.#redis.on("error", (error) => (this.#closeCause = this.isOpen ? error.message : this.#closeCause));
     this.#redis.on("end", () => this.#fail());
-    this.#silenceTimer = setInterval(() => this.#checkSilence(), failoverTimeoutMs / 2).unref();
+    this.#responseTimer = setInterval(() => this.#checkResponseTimeout(), failoverTimeoutMs / 2).unref();
     this.#ready = this.#connect(credentials, 2 * failoverTimeoutMs);
     // sendCommand reports the failure.
     this.#ready.catch(() => {});
@@ -97,7 +97,7 @@ export class Connection {
     if (this.isOpen) {
       this.isOpen = false;
       this.#closeCause = cause;
-      clearInterval(this.#silenceTimer);
+      clearInterval(this.#responseTimer);
       if (this.#redis.status !== "end") {
         this.#redis.disconnect();
       }
@@ -164,9 +164,9 @@ export class Connection {
     }
   }
 
-  #checkSilence(): void {
+  #checkResponseTimeout(): void {
     if (this.#pendingCount > 0 && this.#replyCount === this.#previousReplyCount) {
-      this.owner.handleSilence();
+      this.owner.handleResponseTimeout();
     }
     this.#previousReplyCount = this.#pendingCount > 0 ? this.#replyCount : -1;
   }

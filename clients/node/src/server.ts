@@ -73,7 +73,7 @@ export class Server implements ConnectionOwner {
   }
 
   /** A lock wait and an unresponsive server both delay a reply. A PING on another connection tells them apart. */
-  handleSilence(): void {
+  handleResponseTimeout(): void {
     if (this.#isProbing) {
       return;
     }

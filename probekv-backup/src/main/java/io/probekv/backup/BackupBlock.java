@@ -2,6 +2,7 @@ package io.probekv.backup;
 
 import io.probekv.client.ScanPage;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.WallClockSample;
@@ -44,17 +45,25 @@ public sealed interface BackupBlock {
       int keyCount,
       Compressed entries)
       implements BackupBlock {
+    /** The usual size of an entry's lengths, TTL and kind. */
+    private static final int ENTRY_OVERHEAD_BYTES = 12;
+
     private static final Codec<Entries> CODEC = Codec.of(Entries.class);
 
     static Keys ofPage(int rangeIndex, int pageIndex, ScanPage page) {
-      List<BackupEntry> entries = page.entries().stream().map(BackupEntry::fromScanEntry).toList();
+      List<BackupEntry> entries = new ArrayList<>(page.entries().size());
+      long sizeBytes = 0;
+      for (ScanEntry entry : page.entries()) {
+        entries.add(BackupEntry.fromScanEntry(entry));
+        sizeBytes += entry.key().getKeyLength() + entry.value().length + ENTRY_OVERHEAD_BYTES;
+      }
       return new Keys(
           rangeIndex,
           page.snapshotTimestamp(),
           pageIndex,
           page.nextCursor() == null,
           entries.size(),
-          Compressed.compressValue(CODEC, new Entries(entries)));
+          Compressed.compressValue(CODEC, new Entries(entries), sizeBytes));
     }
 
     List<BackupEntry> decodeEntries() {
@@ -103,7 +112,13 @@ public sealed interface BackupBlock {
 
     private static Changes create(long after, List<FeedEntry> entries, long resolved) {
       return new Changes(
-          after, resolved, Compressed.compressValue(CODEC, new FeedEntries(entries)), null);
+          after,
+          resolved,
+          Compressed.compressValue(
+              CODEC,
+              new FeedEntries(entries),
+              entries.stream().mapToLong(FeedEntry::getSizeBytes).sum()),
+          null);
     }
 
     Changes withWallClock(@Nullable WallClockSample sample) {

@@ -35,9 +35,12 @@ public abstract class BackupDestination implements Closeable {
    */
   void completeRanges(boolean isResumed) throws IOException, InterruptedException {}
 
-  /** Returns the timestamp up to which the changes are durable after {@link #syncBlocks}. */
+  /**
+   * Returns the timestamp up to which the lease may drop the changes after {@link #syncBlocks}. It
+   * is 0 for a local backup, because an older copy of it must be able to resume too.
+   */
   long getSavedTimestamp() {
-    return getState().resolvedTimestamp();
+    return 0;
   }
 
   /** Starts an empty backup, in place of any earlier one. */

@@ -3,6 +3,7 @@ package io.probekv.backup;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.UnsupportedVersionException;
+import io.probekv.protocol.wire.WireWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,14 @@ import org.jspecify.annotations.Nullable;
 record BackupObjects(S3Location location, ObjectStore store, ObjectCipher cipher)
     implements Closeable {
   <T> void writeRecord(String name, Codec<T> codec, T value) throws IOException {
-    store.putObject(name, cipher.sealObject(name, codec.encode(value)));
+    writeRecord(name, codec, value, 0);
+  }
+
+  /** Likewise, for a value whose encoding has about {@code expectedBytes}. */
+  <T> void writeRecord(String name, Codec<T> codec, T value, int expectedBytes) throws IOException {
+    WireWriter output = new WireWriter(expectedBytes);
+    codec.write(output, value);
+    store.putObject(name, cipher.sealObject(name, output.getBuffer(), output.size()));
   }
 
   <T> @Nullable T findRecord(String name, Codec<T> codec) throws IOException {

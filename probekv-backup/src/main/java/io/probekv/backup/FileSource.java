@@ -1,23 +1,20 @@
 package io.probekv.backup;
 
 import io.probekv.client.ProbeKvClient;
-import io.probekv.protocol.Key;
 import io.probekv.protocol.backup.RangeTask;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * A local file or directory, which this process restores.
+ * A local file or directory, which this process loads and then compares with the cluster.
  *
  * @param output receives the summary of the backup, and {@code messages} the progress
  */
 public record FileSource(
     ProbeKvClient client,
     Path path,
-    Key prefix,
     int threadCount,
     Path temporaryDirectory,
     PrintWriter output,
@@ -31,26 +28,21 @@ public record FileSource(
   }
 
   @Override
-  public void loadRanges(
-      BackupIndex index,
-      long timestamp,
-      long ownerId,
-      List<Integer> rangeIndexes,
-      Consumer<RangeTask.Result> onLoaded)
+  public void loadRanges(RestoreRun.LoadRequest request, Consumer<RangeTask.Result> onLoaded)
       throws IOException, InterruptedException {
-    try (RestorePoint point =
-        new RestorePoint(
-            index,
-            timestamp,
-            prefix,
-            rangeIndexes,
-            RestorePoint.MAX_BUFFERED_BYTES,
-            temporaryDirectory)) {
-      ProgressReporter progress = new ProgressReporter(messages, "Restoring", rangeIndexes.size());
+    try (RestorePoint point = request.openPoint(temporaryDirectory)) {
+      ProgressReporter progress =
+          new ProgressReporter(messages, "Restoring", request.rangeIndexes().size());
+      RangeLoader loader = new RangeLoader(client, point, request.ownerId(), progress::recordKeys);
       SlotRanges.countKeys(
-          rangeIndexes,
+          request.rangeIndexes(),
           threadCount,
-          new RangeLoader(client, point, ownerId, progress::recordKeys)::loadRange,
+          rangeIndex -> {
+            long keyCount = loader.loadRange(rangeIndex);
+            RangeComparer.compareRange(
+                client, point, rangeIndex, request.startTimestamp(), progress);
+            return keyCount;
+          },
           onLoaded.andThen(result -> progress.recordFinishedRange()));
     }
   }

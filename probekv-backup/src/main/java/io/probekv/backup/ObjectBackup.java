@@ -29,6 +29,9 @@ final class ObjectBackup {
   /** The blocks of an object are written once they have this size. */
   static final int TARGET_OBJECT_BYTES = 8 << 20;
 
+  /** Exceeds the encoding of a page and of its object, without the entries. */
+  private static final int PAGE_OVERHEAD_BYTES = 100;
+
   private static final String HEADER_NAME = "header";
   private static final Pattern SEGMENT_NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})-(\\d{1,9})");
   private static final Codec<Header> HEADER_CODEC = Codec.of(Header.class);
@@ -137,13 +140,19 @@ final class ObjectBackup {
 
     void writePage(BackupBlock.Keys page) throws IOException {
       pages.add(page);
-      sizeBytes += page.entries().frame().length;
+      sizeBytes += page.entries().frame().length + PAGE_OVERHEAD_BYTES;
       if (page.isLast()) {
         objects.writeRecord(
-            getRangeName(rangeIndex), RANGE_CODEC, new Range(attemptId, partCount, pages));
+            getRangeName(rangeIndex),
+            RANGE_CODEC,
+            new Range(attemptId, partCount, pages),
+            sizeBytes);
       } else if (sizeBytes >= TARGET_OBJECT_BYTES) {
         objects.writeRecord(
-            getPartName(rangeIndex, attemptId, partCount++), BLOCKS_CODEC, new Blocks(pages));
+            getPartName(rangeIndex, attemptId, partCount++),
+            BLOCKS_CODEC,
+            new Blocks(pages),
+            sizeBytes);
         pages.clear();
         sizeBytes = 0;
       }

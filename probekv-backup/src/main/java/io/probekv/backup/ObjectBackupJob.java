@@ -29,8 +29,9 @@ final class ObjectBackupJob implements RestoreRun.Source {
   /** A failed export can resume for this long. */
   private static final Duration SNAPSHOT_KEEP = Duration.ofDays(1);
 
-  private static final int EXPORT_THREAD_COUNT = 1;
-  private static final int LOAD_THREAD_COUNT = 4;
+  /** A thread holds up to three copies of an object, and often waits for the object store. */
+  private static final int DEFAULT_THREAD_COUNT =
+      (int) Math.max(2, Math.min(8, Runtime.getRuntime().maxMemory() / (240 << 20)));
 
   private final ServerAccess server;
   private final BackupJob job;
@@ -253,31 +254,27 @@ final class ObjectBackupJob implements RestoreRun.Source {
   }
 
   @Override
-  public void loadRanges(
-      BackupIndex index,
-      long timestamp,
-      long ownerId,
-      List<Integer> rangeIndexes,
-      Consumer<RangeTask.Result> onLoaded)
+  public void loadRanges(RestoreRun.LoadRequest request, Consumer<RangeTask.Result> onLoaded)
       throws IOException, InterruptedException {
     distributeRanges(
         createTask(
-            RangeTask.Action.LOAD, Objects.requireNonNull(restoredBackup), timestamp, ownerId),
+            RangeTask.Action.LOAD,
+            Objects.requireNonNull(restoredBackup),
+            request.timestamp(),
+            request.ownerId()),
         "Restoring",
-        rangeIndexes,
+        request.rangeIndexes(),
         onLoaded);
   }
 
   private RangeTask createTask(
       RangeTask.Action action, ObjectBackup backup, long timestamp, long ownerId) {
-    int defaultThreadCount =
-        action == RangeTask.Action.EXPORT ? EXPORT_THREAD_COUNT : LOAD_THREAD_COUNT;
     return new RangeTask(
         new SecureRandom().nextLong(),
         action,
         job.spec().location(),
         backup.getId(),
-        job.spec().threadCount() != 0 ? job.spec().threadCount() : defaultThreadCount,
+        job.spec().threadCount() != 0 ? job.spec().threadCount() : DEFAULT_THREAD_COUNT,
         job.spec().restore().prefix(),
         timestamp,
         ownerId);

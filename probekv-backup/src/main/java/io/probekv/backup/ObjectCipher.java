@@ -1,11 +1,10 @@
 package io.probekv.backup;
 
-import com.google.crypto.tink.StreamingAead;
 import com.google.crypto.tink.subtle.AesGcmHkdfStreaming;
 import com.google.crypto.tink.subtle.Hkdf;
+import io.probekv.protocol.wire.WireReader;
 import io.probekv.server.backup.ObjectStoreOptions;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -31,10 +30,10 @@ public final class ObjectCipher {
   /** JDK 17 uses the CPU's AES instructions only after thousands of calls, so calls are small. */
   private static final int SEGMENT_BYTES = 4096;
 
-  private final @Nullable StreamingAead aead;
+  private final @Nullable AesGcmHkdfStreaming aead;
   private final long keyId;
 
-  private ObjectCipher(@Nullable StreamingAead aead, long keyId) {
+  private ObjectCipher(@Nullable AesGcmHkdfStreaming aead, long keyId) {
     this.aead = aead;
     this.keyId = keyId;
   }
@@ -66,30 +65,44 @@ public final class ObjectCipher {
     return keyId;
   }
 
-  byte[] sealObject(String name, byte[] contents) {
-    try {
-      byte[] body = aead == null ? contents : encryptContents(aead, name, contents);
-      ByteBuffer object = ByteBuffer.allocate(HEADER_BYTES + body.length + Integer.BYTES);
-      object.put(SIGNATURE).putLong(keyId).put(body);
-      return object.putInt(computeChecksum(name, object.array())).array();
+  /** Returns the object that has the first {@code length} bytes of {@code contents}. */
+  byte[] sealObject(String name, byte[] contents, int length) {
+    int bodyBytes = aead == null ? length : Math.toIntExact(aead.expectedCiphertextSize(length));
+    ByteBuffer object = ByteBuffer.allocate(HEADER_BYTES + bodyBytes + Integer.BYTES);
+    object.put(SIGNATURE).putLong(keyId);
+    try (OutputStream output = openBody(name, object)) {
+      output.write(contents, 0, length);
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalStateException("cannot encrypt " + name, e);
     }
+    if (object.remaining() != Integer.BYTES) {
+      throw new IllegalStateException(
+          "the body of " + name + " does not have " + bodyBytes + " bytes");
+    }
+    return object.putInt(computeChecksum(name, object.array())).array();
   }
 
-  private static byte[] encryptContents(StreamingAead aead, String name, byte[] contents)
+  private OutputStream openBody(String name, ByteBuffer object)
       throws GeneralSecurityException, IOException {
-    ByteArrayOutputStream body =
-        new ByteArrayOutputStream(contents.length + contents.length / 128 + 64);
-    try (OutputStream output =
-        aead.newEncryptingStream(body, name.getBytes(StandardCharsets.UTF_8))) {
-      output.write(contents);
-    }
-    return body.toByteArray();
+    OutputStream body =
+        new OutputStream() {
+          @Override
+          public void write(int value) {
+            object.put((byte) value);
+          }
+
+          @Override
+          public void write(byte[] bytes, int offset, int length) {
+            object.put(bytes, offset, length);
+          }
+        };
+    return aead == null
+        ? body
+        : aead.newEncryptingStream(body, name.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns the contents of {@code object}. Errors name it as {@code url}. */
-  byte[] openObject(String name, String url, byte[] object) throws IOException {
+  WireReader openObject(String name, String url, byte[] object) throws IOException {
     int end = object.length - Integer.BYTES;
     if (end < HEADER_BYTES
         || !Arrays.equals(object, 0, SIGNATURE.length, SIGNATURE, 0, SIGNATURE.length)) {
@@ -104,13 +117,15 @@ public final class ObjectCipher {
       throw new IOException(url + " " + describeKeyMismatch(objectKeyId));
     }
     if (aead == null) {
-      return Arrays.copyOfRange(object, HEADER_BYTES, end);
+      return new WireReader(object, HEADER_BYTES, end - HEADER_BYTES);
     }
     try (InputStream input =
         aead.newDecryptingStream(
             new ByteArrayInputStream(object, HEADER_BYTES, end - HEADER_BYTES),
             name.getBytes(StandardCharsets.UTF_8))) {
-      return input.readAllBytes();
+      // The contents are shorter, so this reads and authenticates the last segment.
+      byte[] contents = new byte[end - HEADER_BYTES];
+      return new WireReader(contents, 0, input.readNBytes(contents, 0, contents.length));
     } catch (GeneralSecurityException | IOException e) {
       throw new IOException(url + " is damaged: it was altered after its encryption", e);
     }

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RangeDistributor implements AutoCloseable {
   private static final long POLL_INTERVAL_MS = 100;
-  private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final class Share {
     final ServerInfo server;
@@ -47,8 +47,9 @@ final class RangeDistributor implements AutoCloseable {
       this.server = server;
     }
 
-    boolean isSilent() {
-      return !rangeIndexes.isEmpty() && System.nanoTime() - lastAnswerNanos > SILENCE_TIMEOUT_NANOS;
+    boolean isUnresponsive() {
+      return !rangeIndexes.isEmpty()
+          && System.nanoTime() - lastAnswerNanos > RESPONSE_TIMEOUT_NANOS;
     }
 
     void closeConnection() {
@@ -83,30 +84,30 @@ final class RangeDistributor implements AutoCloseable {
         new ProgressReporter(job.getMessages(), activity, rangeIndexes.size());
     unfinishedRanges.addAll(rangeIndexes);
     assignRanges(rangeIndexes, Set.of());
-    Set<Integer> silentIds = new HashSet<>();
+    Set<Integer> unresponsiveServerIds = new HashSet<>();
     while (!unfinishedRanges.isEmpty()) {
       job.requireRunning();
       for (Share share : List.copyOf(sharesByServer.values())) {
         pollServer(share, progress, onFinished);
-        if (share.isSilent()) {
+        if (share.isUnresponsive()) {
           job.getMessages()
               .println("Server " + share.server.id() + " does not answer; others take its ranges.");
-          silentIds.add(share.server.id());
+          unresponsiveServerIds.add(share.server.id());
           share.closeConnection();
           sharesByServer.remove(share.server.id());
-          assignRanges(List.copyOf(share.rangeIndexes), silentIds);
+          assignRanges(List.copyOf(share.rangeIndexes), unresponsiveServerIds);
         }
       }
       Thread.sleep(POLL_INTERVAL_MS);
     }
   }
 
-  private void assignRanges(List<Integer> rangeIndexes, Set<Integer> silentIds) {
+  private void assignRanges(List<Integer> rangeIndexes, Set<Integer> unresponsiveServerIds) {
     ClusterMap map = client.getClusterMap();
     List<ServerInfo> active =
         map.servers().stream().filter(server -> map.isActive(server.id())).toList();
     List<ServerInfo> answering =
-        active.stream().filter(server -> !silentIds.contains(server.id())).toList();
+        active.stream().filter(server -> !unresponsiveServerIds.contains(server.id())).toList();
     List<Share> shares =
         (answering.isEmpty() ? active : answering)
             .stream()

@@ -2,18 +2,24 @@ package io.probekv.backup;
 
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.internal.ShardControl;
+import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteList;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 
 /** Writes the keys of a restore point to a cluster whose write mode the restore owns. */
 final class RangeLoader {
-  private static final int TARGET_BATCH_BYTES = 256 << 10;
+  /** Its encoding fits the buffers that a connection and a shard's log reuse. */
+  private static final int TARGET_BATCH_BYTES = 96 << 10;
+
   private static final int MAX_BATCH_KEYS = 4096;
-  private static final int MAX_PENDING_BATCHES = 3;
+  private static final int TARGET_PENDING_BYTES = 768 << 10;
+  private static final int MIN_PENDING_BATCHES = 2;
   private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(10);
 
   private final ShardControl shards;
@@ -34,16 +40,21 @@ final class RangeLoader {
     ArrayDeque<CompletableFuture<?>> pendingBatches = new ArrayDeque<>();
     long keyCount = 0;
     for (BackupEntry entry = reader.readEntry(); entry != null; ) {
-      WriteList.Builder builder = new WriteList.Builder();
+      List<Write> writes = new ArrayList<>();
       int sizeBytes = 0;
-      for (int i = 0; entry != null && i < MAX_BATCH_KEYS && sizeBytes < TARGET_BATCH_BYTES; i++) {
-        builder.append(entry.toWrite());
+      while (entry != null && writes.size() < MAX_BATCH_KEYS && sizeBytes < TARGET_BATCH_BYTES) {
+        writes.add(entry.toWrite());
         sizeBytes += entry.key().getKeyLength() + entry.value().length;
         entry = reader.readEntry();
       }
-      WriteList batch = builder.build();
+      WriteList batch = WriteList.copyOf(writes);
       keyCount += batch.size();
-      awaitBatches(pendingBatches, MAX_PENDING_BATCHES - 1);
+      awaitBatches(
+          pendingBatches,
+          Math.max(
+                  MIN_PENDING_BATCHES,
+                  TARGET_PENDING_BYTES / Math.max(sizeBytes, TARGET_BATCH_BYTES))
+              - 1);
       pendingBatches.add(
           shards
               .loadWrites(ownerId, batch, OUTAGE_TIMEOUT)

@@ -89,7 +89,14 @@ final class RangeWorker {
   private void processRanges(ProbeKvClient client, ObjectBackup backup, List<Integer> batch)
       throws IOException, InterruptedException {
     switch (task.action()) {
-      case EXPORT -> processEach(batch, index -> exportRange(client, backup, index));
+      case EXPORT -> {
+        PageLimiter limiter =
+            new PageLimiter(
+                task.threadCount(),
+                new ServerLoad(server.settings().getQueueingDelayMicros())::checkBusy,
+                () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        processEach(batch, index -> exportRange(client, backup, limiter, index));
+      }
       case VERIFY ->
           processEach(
               batch,
@@ -126,20 +133,25 @@ final class RangeWorker {
     SlotRanges.countKeys(batch, task.threadCount(), rangeTask, results::add);
   }
 
-  /** The next page is read while this thread compresses and writes the last. */
-  private long exportRange(ProbeKvClient client, ObjectBackup backup, int rangeIndex)
+  private long exportRange(
+      ProbeKvClient client, ObjectBackup backup, PageLimiter limiter, int rangeIndex)
       throws IOException {
     ObjectBackup.RangeWriter writer = backup.new RangeWriter(rangeIndex);
     long rangeKeyCount = 0;
-    CompletableFuture<ScanPage> nextPage =
-        readPage(client, backup, SlotRanges.createCursor(rangeIndex));
-    for (int pageIndex = 0; nextPage != null; pageIndex++) {
-      ScanPage page = SlotRanges.awaitValue(nextPage);
-      byte[] cursor = page.nextCursor();
-      nextPage = cursor == null ? null : readPage(client, backup, cursor);
-      writer.writePage(BackupBlock.Keys.ofPage(rangeIndex, pageIndex, page));
-      rangeKeyCount += page.entries().size();
-      keyCount.addAndGet(page.entries().size());
+    byte[] cursor = SlotRanges.createCursor(rangeIndex);
+    for (int pageIndex = 0; cursor != null; pageIndex++) {
+      BackupBlock.Keys block;
+      limiter.acquirePermit();
+      try {
+        ScanPage page = SlotRanges.awaitValue(readPage(client, backup, cursor));
+        cursor = page.nextCursor();
+        block = BackupBlock.Keys.ofPage(rangeIndex, pageIndex, page);
+      } finally {
+        limiter.releasePermit();
+      }
+      writer.writePage(block);
+      rangeKeyCount += block.keyCount();
+      keyCount.addAndGet(block.keyCount());
     }
     return rangeKeyCount;
   }

@@ -3,6 +3,7 @@ package io.probekv.backup;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.control.WriteMode;
 import io.probekv.protocol.feed.FeedEntry;
 import java.io.IOException;
 import java.util.HashSet;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * user sees the write mode, so a restore also keeps a <em>marker</em> key until it succeeds.
  */
 final class RestoreIntervals {
-  static final Key MARKER_PREFIX = Key.of("{probekv:restore}:");
+  static final Key MARKER_PREFIX = WriteMode.RESTORE_MARKER_PREFIX;
 
   private static final long UNKNOWN_START = 0;
   private static final long UNFINISHED = Long.MAX_VALUE;

@@ -42,6 +42,8 @@ final class RestoreLock {
   /**
    * The detail of the write mode.
    *
+   * @param startTimestamp the earlier of the target's time and the wall clock, before the first
+   *     load
    * @param jobId 0 if a command runs the restore
    * @param epochId the cluster's when the ranges were loaded; an accepted loss may undo that
    * @param loadedRanges a {@link BitSet}, which only the first shard keeps current
@@ -49,18 +51,27 @@ final class RestoreLock {
   record Progress(
       BackupBlock.Header backup,
       long timestamp,
+      long startTimestamp,
       long jobId,
       Phase phase,
       long epochId,
       byte[] loadedRanges,
       long keyCount) {
     Progress withPhase(Phase newPhase) {
-      return new Progress(backup, timestamp, jobId, newPhase, epochId, loadedRanges, keyCount);
+      return new Progress(
+          backup, timestamp, startTimestamp, jobId, newPhase, epochId, loadedRanges, keyCount);
     }
 
     Progress withRanges(long newEpochId, BitSet ranges, long newKeyCount) {
       return new Progress(
-          backup, timestamp, jobId, phase, newEpochId, ranges.toByteArray(), newKeyCount);
+          backup,
+          timestamp,
+          startTimestamp,
+          jobId,
+          phase,
+          newEpochId,
+          ranges.toByteArray(),
+          newKeyCount);
     }
   }
 

@@ -3,7 +3,6 @@ package io.probekv.backup;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.ProbeKvException;
-import io.probekv.client.TransactionOptions;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.internal.ShardControl;
 import io.probekv.protocol.Key;
@@ -13,6 +12,7 @@ import io.probekv.protocol.backup.RangeTask;
 import io.probekv.protocol.backup.RestoreOptions;
 import io.probekv.protocol.control.WriteMode;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -30,14 +30,32 @@ public final class RestoreRun {
     /** Checks all of the backup, and throws unless some time is restorable. */
     BackupIndex verifyBackup() throws IOException, InterruptedException;
 
-    /** Loads each of {@code rangeIndexes} as of {@code timestamp}, and reports it once. */
-    void loadRanges(
-        BackupIndex index,
-        long timestamp,
-        long ownerId,
-        List<Integer> rangeIndexes,
-        Consumer<RangeTask.Result> onLoaded)
+    /** Loads each range of {@code request}, and reports it once. */
+    void loadRanges(LoadRequest request, Consumer<RangeTask.Result> onLoaded)
         throws IOException, InterruptedException;
+  }
+
+  /**
+   * The ranges of a verified backup to load as of its {@code timestamp}.
+   *
+   * @param startTimestamp that of {@link RestoreLock.Progress}
+   */
+  public record LoadRequest(
+      BackupIndex index,
+      long timestamp,
+      Key prefix,
+      List<Integer> rangeIndexes,
+      long ownerId,
+      long startTimestamp) {
+    RestorePoint openPoint(Path temporaryDirectory) throws IOException {
+      return new RestorePoint(
+          index,
+          timestamp,
+          prefix,
+          rangeIndexes,
+          RestorePoint.MAX_BUFFERED_BYTES,
+          temporaryDirectory);
+    }
   }
 
   private final ProbeKvClient client;
@@ -118,6 +136,9 @@ public final class RestoreRun {
         new RestoreLock.Progress(
             index.getState().header(),
             timestamp,
+            Math.min(
+                SnapshotScanner.readFirstKeys(client, options.prefix()).snapshotTimestamp(),
+                1000 * System.currentTimeMillis()),
             jobId,
             RestoreLock.Phase.CHECKING,
             lock.getEpochId(),
@@ -146,7 +167,15 @@ public final class RestoreRun {
         BitSet loaded = BitSet.valueOf(lock.getProgress().loadedRanges());
         List<Integer> missing =
             SlotRanges.listIndexes(options.prefix()).stream().filter(i -> !loaded.get(i)).toList();
-        source.loadRanges(index, timestamp, lock.getOwnerId(), missing, lock::recordRange);
+        source.loadRanges(
+            new LoadRequest(
+                index,
+                timestamp,
+                options.prefix(),
+                missing,
+                lock.getOwnerId(),
+                lock.getProgress().startTimestamp()),
+            lock::recordRange);
       } while (!lock.confirmRanges());
       // The prefix may have excluded the marker of the source's incomplete restore.
       if (!isPartial || RestoreIntervals.MARKER_PREFIX.startsWith(options.prefix())) {
@@ -162,16 +191,10 @@ public final class RestoreRun {
   }
 
   private void writeMarker(RestoreLock lock, Write write) throws IOException {
-    if (write.key().startsWith(options.prefix())) {
-      SlotRanges.awaitValue(
-          ShardControl.of(client)
-              .loadWrites(
-                  lock.getOwnerId(), WriteList.copyOf(List.of(write)), Duration.ofMinutes(2)));
-    } else {
-      lock.checkOwner();
-      client.runTransactionWithoutResult(
-          TransactionOptions.DEFAULT.withIdempotent(true), transaction -> transaction.write(write));
-    }
+    SlotRanges.awaitValue(
+        ShardControl.of(client)
+            .loadWrites(
+                lock.getOwnerId(), WriteList.copyOf(List.of(write)), Duration.ofMinutes(2)));
   }
 
   /** Damage is never skipped silently: only an explicit time before it is restored. */

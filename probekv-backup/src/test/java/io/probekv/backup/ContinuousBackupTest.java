@@ -62,6 +62,17 @@ class ContinuousBackupTest extends BackupFixture {
   }
 
   @Test
+  void leaseKeepsTheSyncedChangesThatAnOlderCopyNeeds() throws IOException {
+    try (BackupDestination destination = new DirectoryDestination(backup)) {
+      destination.resumeBackup();
+      writeCommit(destination, 50, createAdd("counter", 1));
+      destination.syncBlocks();
+
+      assertThat(destination.getSavedTimestamp()).isLessThanOrEqualTo(HEADER.startTimestamp());
+    }
+  }
+
+  @Test
   void unfinishedWriteIsIgnoredAndThenReplaced() throws IOException {
     Files.write(Manifest.getDataFile(backup, 3), new byte[9], StandardOpenOption.APPEND);
     assertThat(BackupIndex.verifyBackup(backup).findDamage()).isNull();

@@ -163,7 +163,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
         Objects.requireNonNull(cursor, "cursor is null; the first is empty").clone();
     if (lockPlanner != null) {
       // The call ends this attempt, so the application cannot abandon it.
-      attempt.beginScan();
+      attempt.getReads().beginScan();
     }
     return sendRead(
         SlotCursor.isLimited(copiedCursor) ? SlotCursor.getSlot(copiedCursor) : prefix.getSlot(),
@@ -311,7 +311,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
               operations,
               window,
               options.getRequestDigest(),
-              /* isDigestDecisive= */ options.getRequestDigest().length > 0,
+              options.isDigestDecisive(),
               result);
         };
   }
@@ -352,7 +352,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
         keys,
         (handle, begin) -> new TxnRequest.Read(handle, begin, true, keys),
         reply -> {
-          attempt.markRecordLocked();
+          attempt.getReads().markRecordLocked();
           if (keys.size() > 1) {
             initialLocks = new InitialLocks(keys, ((TxnReply.Values) reply).values());
           }
@@ -395,7 +395,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
     InitialLocks locked = initialLocks;
     Reply knownReply = locked == null ? null : locked.findReply(keys);
     if (knownReply != null) {
-      return attempt.repeatRead(knownReply, replyDecoder);
+      return attempt.getReads().repeatRead(knownReply, replyDecoder);
     }
     boolean exclusive = prepareLocks(keys, forUpdate || view.hasPendingAdd());
     return sendRead(
@@ -422,7 +422,9 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
     boolean isLastStep =
         Set.copyOf(keys).containsAll(steps.get(steps.size() - 1))
             && lockPlanner.isLockedExclusively(keys);
-    steps.subList(0, steps.size() - (isLastStep ? 1 : 0)).forEach(attempt::lockBeforeLaterReads);
+    steps
+        .subList(0, steps.size() - (isLastStep ? 1 : 0))
+        .forEach(attempt.getReads()::lockBeforeLaterReads);
     return isLastStep;
   }
 
@@ -439,7 +441,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
     if (violation != null) {
       attempt.decline(new RequestException(ErrorCode.ERR, violation));
     }
-    return attempt.read(slot, factory, decoder);
+    return attempt.getReads().read(slot, factory, decoder);
   }
 
   private void requireWritable(Key key) {

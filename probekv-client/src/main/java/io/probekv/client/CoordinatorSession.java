@@ -132,10 +132,10 @@ final class CoordinatorSession {
    * Sends {@code request} to the coordinator, and returns its id.
    *
    * @param isRepeatable whether giving it up costs the caller no more than a retry
-   * @param isAlone whether the attempt has no other pending request
+   * @param isOnlyRequest whether the attempt has no other pending request
    */
   long sendRequest(
-      TxnRequest request, boolean isRepeatable, boolean isAlone, Consumer<Reply> callback) {
+      TxnRequest request, boolean isRepeatable, boolean isOnlyRequest, Consumer<Reply> callback) {
     boolean abandonable = options.idempotent() || !Connection.hasWrites(request);
     Connection coordinator = Objects.requireNonNull(connection);
     boolean isFirst = lastRequestId == 0;
@@ -149,8 +149,8 @@ final class CoordinatorSession {
         };
     long requestId =
         isRepeatable
-            ? coordinator.sendRepeatable(addGrants(request), isUrgent(isAlone), onReply)
-            : coordinator.send(addGrants(request), abandonable, isUrgent(isAlone), onReply);
+            ? coordinator.sendRepeatable(addGrants(request), isUrgent(isOnlyRequest), onReply)
+            : coordinator.send(addGrants(request), abandonable, isUrgent(isOnlyRequest), onReply);
     // On a closed connection the callback has run, and may have restarted the transaction.
     if (sentHandle == handle) {
       lastRequestId = requestId;
@@ -225,7 +225,7 @@ final class CoordinatorSession {
    * Rolls back what the written requests have left open. Returns false, without a call of {@code
    * onReleased}, if that is nothing.
    */
-  boolean tryRollBack(boolean isAlone, Consumer<Reply> onReleased) {
+  boolean tryRollBack(boolean isOnlyRequest, Consumer<Reply> onReleased) {
     if (connection == null || firstRequestId == 0) {
       return false;
     }
@@ -236,7 +236,7 @@ final class CoordinatorSession {
     firstRequestId = 0;
     if (needsRollback) {
       connection.send(
-          addGrants(new TxnRequest.Rollback(handle)), true, isUrgent(isAlone), onReleased);
+          addGrants(new TxnRequest.Rollback(handle)), true, isUrgent(isOnlyRequest), onReleased);
     }
     return needsRollback;
   }
@@ -255,8 +255,8 @@ final class CoordinatorSession {
   }
 
   /** An urgent request may pass earlier ones, so it must be the attempt's only request. */
-  private boolean isUrgent(boolean isAlone) {
-    return isAlone && directLocks != null && directLocks.hasCongestedLock();
+  private boolean isUrgent(boolean isOnlyRequest) {
+    return isOnlyRequest && directLocks != null && directLocks.hasCongestedLock();
   }
 
   /** Ignores the replies of a transaction whose snapshot another has resumed. */

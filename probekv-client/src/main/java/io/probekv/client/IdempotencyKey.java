@@ -7,7 +7,6 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Utf8;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.client.IdempotentRequest;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * function.
  */
 final class IdempotencyKey {
-  private final Key key;
   private final IdempotentRequest request;
   private final TransactionOptions options;
 
@@ -29,7 +27,6 @@ final class IdempotencyKey {
   private volatile boolean hasFoundRecord;
 
   IdempotencyKey(Key key, TransactionOptions options) {
-    this.key = key;
     request = IdempotentRequest.ofTransaction(key, options.getRequestDigest());
     this.options = options;
   }
@@ -50,48 +47,46 @@ final class IdempotencyKey {
     return hasFoundRecord ? null : decline;
   }
 
-  /** Returns the stored result, or else runs {@code function} on this thread and stores its own. */
-  <T extends @Nullable Object> T runOnce(
+  /** Like {@link #runOnceAsync}, and runs {@code function} on this thread. */
+  <T extends @Nullable Object> CompletableFuture<T> runOnce(
       Transaction transaction, Function<Transaction, T> function) {
     AsyncTransaction delegate = transaction.getDelegate();
-    IdempotencyRecord stored = transaction.awaitResult(() -> lockRecord(delegate));
-    return stored != null || decline != null
-        ? settleCall(delegate, stored)
-        : storeResult(delegate, function.apply(transaction));
+    return continueLocked(
+        delegate,
+        transaction.awaitResult(() -> lockRecord(delegate)),
+        unused -> CompletableFuture.completedFuture(function.apply(transaction)));
   }
 
+  /** Returns the stored result, or else runs {@code function} and stores its own. */
   <T extends @Nullable Object> CompletableFuture<T> runOnceAsync(
       AsyncTransaction transaction, Function<AsyncTransaction, CompletableFuture<T>> function) {
     return lockRecord(transaction)
-        .thenCompose(
-            stored ->
-                stored != null || decline != null
-                    ? CompletableFuture.completedFuture(this.<T>settleCall(transaction, stored))
-                    : function
-                        .apply(transaction)
-                        .thenApply(result -> storeResult(transaction, result)));
+        .thenCompose(stored -> continueLocked(transaction, stored, function));
   }
 
-  /** Returns the result in {@code stored}, or else writes the call's decline. */
-  // The call reports a written decline instead of this result.
-  @SuppressWarnings({"TypeParameterUnusedInFormals", "NullAway"})
-  private <T extends @Nullable Object> T settleCall(
-      AsyncTransaction transaction, @Nullable IdempotencyRecord stored) {
+  @SuppressWarnings("NullAway") // The call reports a written decline instead of the null.
+  private <T extends @Nullable Object> CompletableFuture<T> continueLocked(
+      AsyncTransaction transaction,
+      @Nullable IdempotencyRecord stored,
+      Function<AsyncTransaction, CompletableFuture<T>> function) {
     if (stored != null) {
-      return decodeResult(stored);
+      return CompletableFuture.completedFuture(decodeResult(stored));
     }
-    writeRecord(
-        transaction, request.createDeclineRecord(Objects.requireNonNull(decline).getDetail()));
-    return null;
+    ProbeKvException validated = decline;
+    if (validated != null) {
+      writeRecord(transaction, request.createDeclineRecord(validated.getDetail()));
+      return CompletableFuture.completedFuture(null);
+    }
+    return function.apply(transaction).thenApply(result -> storeResult(transaction, result));
   }
 
   private void writeRecord(AsyncTransaction transaction, IdempotencyRecord record) {
-    transaction.write(record.toWrite(key, options.getStoredRecordTtlMs()));
+    transaction.write(record.toWrite(request.key(), options.getStoredRecordTtlMs()));
   }
 
   private CompletableFuture<@Nullable IdempotencyRecord> lockRecord(AsyncTransaction transaction) {
     return transaction.getStoredForUpdate(
-        key, values -> decodeRecord(values.values().get(0), values.getKind(0)));
+        request.key(), values -> decodeRecord(values.values().get(0), values.getKind(0)));
   }
 
   private @Nullable IdempotencyRecord decodeRecord(byte @Nullable [] value, ValueKind kind) {
@@ -100,23 +95,23 @@ final class IdempotencyKey {
   }
 
   private <T extends @Nullable Object> T storeResult(AsyncTransaction transaction, T result) {
-    if (transaction.hasWrite(key)) {
+    if (transaction.hasWrite(request.key())) {
       throw new ProbeKvException(
           ErrorCode.ERR,
           "the function wrote its idempotency key "
-              + key
+              + request.key()
               + ", where runIdempotent stores the result; use another key for the data");
     }
-    writeRecord(transaction, encodeResult(options.getRequestDigest(), result));
+    writeRecord(transaction, encodeResult(request, result));
     return result;
   }
 
-  static IdempotencyRecord encodeResult(byte[] digest, @Nullable Object result) {
+  static IdempotencyRecord encodeResult(IdempotentRequest request, @Nullable Object result) {
     if (result == null) {
-      return IdempotencyRecord.ofCommit(digest);
+      return request.createCommitRecord();
     }
     if (result instanceof byte[] bytes) {
-      return new IdempotencyRecord(digest, ResultType.BYTES, bytes);
+      return request.createRecord(ResultType.BYTES, bytes);
     }
     ResultType type =
         switch (result.getClass().getTypeName()) {
@@ -130,7 +125,7 @@ final class IdempotencyKey {
                       + result.getClass().getTypeName()
                       + "; expected null, byte[], String, Long, Integer or Boolean");
         };
-    return new IdempotencyRecord(digest, type, Utf8.encodeText(result.toString()));
+    return request.createRecord(type, Utf8.encodeText(result.toString()));
   }
 
   // The caller's function returned a T when the record was written, and T may be nullable.
@@ -145,7 +140,7 @@ final class IdempotencyKey {
           case INTEGER -> Integer.valueOf(record.getPayloadText());
           case BOOLEAN -> Boolean.valueOf(record.getPayloadText());
           case CONDITION_FAILED ->
-              throw new ProbeKvException(ErrorCode.CONDITION_FAILED, record.getPayloadText());
+              throw new ProbeKvException(IdempotentRequest.findDecline(record));
         };
     return (T) result;
   }

@@ -187,9 +187,7 @@ public final class ProbeKvClient implements AutoCloseable {
     return Call.runBlocking(
         selectLoop(),
         options.withIdempotent(true),
-        transaction ->
-            CompletableFuture.completedFuture(
-                recordKey.runOnce(new Transaction(transaction), function)),
+        transaction -> recordKey.runOnce(new Transaction(transaction), function),
         recordKey);
   }
 
@@ -248,7 +246,8 @@ public final class ProbeKvClient implements AutoCloseable {
 
   /**
    * Like {@link #execute(String, TransactionOptions, Operations)}, and stores {@code result}, of up
-   * to 64 KiB, with the commit.
+   * to 64 KiB, with the commit. A request digest is then {@linkplain
+   * TransactionOptions#withDecisiveDigest decisive}.
    *
    * @return the result of the first call that committed under {@code key}, or null if it had none
    */
@@ -356,7 +355,7 @@ public final class ProbeKvClient implements AutoCloseable {
   }
 
   public CompletableFuture<Subscription> subscribeAsync(FeedOptions options) {
-    return MergedSubscription.open(new LoopFeedTransport(selectLoop()), options);
+    return MergedSubscription.open(new LoopFeedTransport(selectLoop()), options, null);
   }
 
   public SnapshotAdmin getSnapshotAdmin() {

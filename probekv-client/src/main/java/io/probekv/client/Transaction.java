@@ -97,7 +97,7 @@ public final class Transaction implements TransactionWriter, AutoCloseable {
    * transaction. Keys with the same hash tag arrive in byte order. The consumer may take any time.
    */
   public void scan(String prefix, Consumer<ScanEntry> consumer) {
-    delegate.getAttempt().beginScan();
+    delegate.getAttempt().getReads().beginScan();
     try {
       byte[] cursor = {};
       while (cursor != null) {
@@ -106,7 +106,7 @@ public final class Transaction implements TransactionWriter, AutoCloseable {
         cursor = page.nextCursor();
       }
     } finally {
-      delegate.getAttempt().endScan();
+      delegate.getAttempt().getReads().endScan();
     }
   }
 

@@ -9,6 +9,7 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Utf8;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.client.IdempotentRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
 import java.util.Arrays;
@@ -194,7 +195,8 @@ class IdempotencyTest extends FakeClusterFixture {
   }
 
   private static FakeServer.Handler returnRecord(byte[] digest, Object result) {
-    Write.Put put = IdempotencyKey.encodeResult(digest, result).toWrite(Key.of("id"), 0);
+    IdempotentRequest request = IdempotentRequest.ofTransaction(Key.of("id"), digest);
+    Write.Put put = IdempotencyKey.encodeResult(request, result).toWrite(request.key(), 0);
     return returnValue(put.value(), put.kind());
   }
 }

@@ -7,7 +7,6 @@ import io.probekv.protocol.backup.RangeTask;
 import io.probekv.protocol.backup.RestoreOptions;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
@@ -15,19 +14,13 @@ import java.util.function.Consumer;
 public final class PausedRestore implements RestoreRun.Source {
   private final ProbeKvClient client;
   private final Path file;
-  private final Key prefix;
   private final Runnable whileVerifying;
   private final Runnable whileHalfLoaded;
 
   private PausedRestore(
-      ProbeKvClient client,
-      Path file,
-      Key prefix,
-      Runnable whileVerifying,
-      Runnable whileHalfLoaded) {
+      ProbeKvClient client, Path file, Runnable whileVerifying, Runnable whileHalfLoaded) {
     this.client = client;
     this.file = file;
-    this.prefix = prefix;
     this.whileVerifying = whileVerifying;
     this.whileHalfLoaded = whileHalfLoaded;
   }
@@ -59,8 +52,7 @@ public final class PausedRestore implements RestoreRun.Source {
       Runnable whileHalfLoaded)
       throws IOException, InterruptedException {
     new RestoreRun(client, ClientOptions.DEFAULT, options, 0)
-        .restoreBackup(
-            new PausedRestore(client, file, options.prefix(), whileVerifying, whileHalfLoaded));
+        .restoreBackup(new PausedRestore(client, file, whileVerifying, whileHalfLoaded));
   }
 
   @Override
@@ -70,23 +62,11 @@ public final class PausedRestore implements RestoreRun.Source {
   }
 
   @Override
-  public void loadRanges(
-      BackupIndex index,
-      long timestamp,
-      long ownerId,
-      List<Integer> rangeIndexes,
-      Consumer<RangeTask.Result> onLoaded)
+  public void loadRanges(RestoreRun.LoadRequest request, Consumer<RangeTask.Result> onLoaded)
       throws IOException {
-    try (RestorePoint point =
-        new RestorePoint(
-            index,
-            timestamp,
-            prefix,
-            rangeIndexes,
-            RestorePoint.MAX_BUFFERED_BYTES,
-            file.getParent())) {
-      RangeLoader loader = new RangeLoader(client, point, ownerId, keyCount -> {});
-      for (int rangeIndex : new TreeSet<>(rangeIndexes)) {
+    try (RestorePoint point = request.openPoint(file.getParent())) {
+      RangeLoader loader = new RangeLoader(client, point, request.ownerId(), keyCount -> {});
+      for (int rangeIndex : new TreeSet<>(request.rangeIndexes())) {
         if (rangeIndex == SlotRanges.COUNT / 2) {
           whileHalfLoaded.run();
         }

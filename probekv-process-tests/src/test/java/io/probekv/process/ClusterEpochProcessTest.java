@@ -14,9 +14,11 @@ import io.probekv.client.ProbeKvClient;
 import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.InspectRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterEpoch;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.server.storage.ServerIdentity;
 import io.probekv.server.storage.StorageSettings;
@@ -26,6 +28,7 @@ import io.probekv.transport.Connection;
 import io.probekv.transport.ConnectionOptions;
 import io.probekv.transport.KnownEpoch;
 import io.probekv.transport.NettyRuntime;
+import io.probekv.transport.ServerConnection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,6 +77,24 @@ final class ClusterEpochProcessTest {
           .hasMessageContaining("UNAVAILABLE");
       assertThat(readKey(ClientOptions.DEFAULT)).isEqualTo("lost");
     }
+  }
+
+  @Test
+  void refusedPlanOfASecondOperatorIsNotLoggedAsAnAcceptedLoss() throws IOException {
+    List<String> addresses = List.of(cluster.getServer(1).address());
+    ClusterMap map = ClusterDiscovery.fetchMap(addresses, ConnectionOptions.DEFAULT);
+    ClusterEpoch epoch = new ClusterEpoch(ClusterEpoch.createId(1, 7), List.of(), map.version());
+    acceptLoss();
+
+    List<Reply> replies =
+        ServerConnection.sendToAll(
+            addresses,
+            ConnectionOptions.DEFAULT,
+            new ClusterRequest.StartEpoch(map.mergeEpochs(List.of(epoch)), List.of()),
+            TIMEOUT);
+
+    assertThat(replies).singleElement().asString().contains("since the listing");
+    assertThat(getDataDirectory(1, ".log")).content().doesNotContain("independently");
   }
 
   /** The connection has no timer, so it sends no ping after its first. */

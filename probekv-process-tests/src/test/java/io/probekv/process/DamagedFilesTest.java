@@ -248,7 +248,12 @@ final class DamagedFilesTest {
       assertThat(bootstrapper.awaitMembership().isBootstrapping()).isFalse();
       try (ServerStorage storage =
               ServerStorage.open(
-                  directory, 1, settings, new SimpleMeterRegistry(), fatalErrors::add);
+                  directory,
+                  /* isClockIntact= */ true,
+                  1,
+                  settings,
+                  new SimpleMeterRegistry(),
+                  fatalErrors::add);
           StoreView view = storage.openStore(Runnable::run).openView()) {
         LogStore log = storage.openLogStore(loop, task -> {});
         List<byte[]> keys = new ArrayList<>();

@@ -11,13 +11,17 @@ import io.probekv.client.ProbeKvClient;
 import io.probekv.client.ProbeKvException;
 import io.probekv.client.Transaction;
 import io.probekv.client.TransactionOptions;
+import io.probekv.client.internal.ShardControl;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteList;
+import io.probekv.protocol.control.ShardRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -194,6 +198,49 @@ final class RestoreProcessTest {
   }
 
   @Test
+  void resumedRestoreNeitherRecreatesAnExpiredKeyNorRestartsATtl() throws Exception {
+    // Only the first finished range is saved at once, so the ranges of these keys are loaded again.
+    Key shortLivedKey = KEYS.get(10);
+    Key longLivedKey = KEYS.get(11);
+    Path file =
+        takeBackupWith(
+            "ttl.backup", createPut(shortLivedKey, 8000), createPut(longLivedKey, 600_000));
+    Runnable interrupt =
+        () -> {
+          throw new CancellationException();
+        };
+    assertThatThrownBy(() -> PausedRestore.runRestore(client, file, "", () -> {}, interrupt))
+        .isInstanceOf(CancellationException.class);
+    assertThat(readBalance(shortLivedKey)).isOne();
+    while (readBalance(shortLivedKey) != 0) {
+      Thread.sleep(100);
+    }
+    long ttlMs = readTtlMs(longLivedKey);
+
+    runCommand("restore", "--resume", file.toString()).assertExitCode(0);
+
+    assertThat(readBalance(shortLivedKey)).isZero();
+    // A scan computes a TTL from a cutoff, which can be 100 ms old.
+    assertThat(readTtlMs(longLivedKey)).isBetween(ttlMs - 60_000, ttlMs + 200);
+  }
+
+  @Test
+  void keyThatDiffersAfterItsLoadFailsTheRestore() {
+    interruptRestore("");
+    // Only a bug could write this, so the test uses the interrupted run's ownership.
+    ShardControl shards = ShardControl.of(client);
+    Duration timeout = Duration.ofSeconds(10);
+    long ownerId = shards.sendToFirst(new ShardRequest.GetState(), timeout).join().mode().ownerId();
+    Key extraKey = Key.of("{" + LAST_KEY + "}:extra");
+    shards.loadWrites(ownerId, WriteList.copyOf(List.of(createPut(extraKey, 0))), timeout).join();
+
+    assertThat(runRestore("--resume").assertExitCode(1).errors())
+        .contains(extraKey + " differs from the backup");
+    assertWritesRefused();
+    runCommand("restore", "--cancel").assertExitCode(0);
+  }
+
+  @Test
   void supersededRunWritesNothingAfterItsSuccessorHasSucceeded() {
     assertThatThrownBy(
             () ->
@@ -324,6 +371,14 @@ final class RestoreProcessTest {
 
   private static long readBalance(Key key) {
     return client.getLong(key.toString());
+  }
+
+  private static long readTtlMs(Key key) {
+    return scanEntries().stream()
+        .filter(entry -> entry.key().equals(key))
+        .findAny()
+        .orElseThrow()
+        .ttlMs();
   }
 
   private static List<String> describeEntries() {

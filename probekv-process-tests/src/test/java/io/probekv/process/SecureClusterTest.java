@@ -15,6 +15,7 @@ import io.probekv.cli.cluster.LoopbackPorts;
 import io.probekv.cli.status.ClusterReport;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
+import io.probekv.client.TransactionOptions;
 import io.probekv.client.internal.Conversions;
 import io.probekv.core.auth.Role;
 import io.probekv.protocol.client.TxnReply;
@@ -24,6 +25,7 @@ import io.probekv.server.security.CredentialDirectory;
 import io.probekv.transport.Addresses;
 import io.probekv.transport.ServerConnection;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
@@ -161,6 +163,20 @@ final class SecureClusterTest {
         .doesNotContain("confidential")
         .contains("# HELP probekv_ready 1 if")
         .doesNotContainPattern("# HELP probekv_\\w+ *\n");
+  }
+
+  @Test
+  void metricsNameUsersAndLabelsOnlyWithTheirOption() throws IOException {
+    try (LocalCluster exposing =
+        LocalCluster.startTemporary(
+            ClusterSettings.createSmall(1, 1)
+                .withServerArguments(
+                    "--tls-dir=" + directory.resolve("server"), "--expose-user-metrics"))) {
+      assertThat(scrapeAfterCommit(exposing)).contains("user=\"read-write\"", "label=\"payroll\"");
+    }
+    assertThat(scrapeAfterCommit(cluster))
+        .contains("probekv_ready")
+        .doesNotContain("read-write", "payroll");
   }
 
   @Test
@@ -386,6 +402,22 @@ final class SecureClusterTest {
     } catch (SocketTimeoutException e) {
       return true;
     }
+  }
+
+  private static String scrapeAfterCommit(LocalCluster target) throws IOException {
+    try (ProbeKvClient writer =
+        ProbeKvClient.connect(target.getConnectString(), createOptions("read-write"))) {
+      writer.runTransactionWithoutResult(
+          TransactionOptions.DEFAULT.withLabel("payroll"), txn -> txn.add("salary", 1));
+    }
+    StringBuilder metrics = new StringBuilder();
+    for (var server : target.getServers()) {
+      URI uri = URI.create("http://" + server.httpAddress() + "/metrics");
+      try (InputStream body = uri.toURL().openStream()) {
+        metrics.append(new String(body.readAllBytes(), StandardCharsets.UTF_8));
+      }
+    }
+    return metrics.toString();
   }
 
   private static void incrementKey(ProbeKvClient client, String key) {

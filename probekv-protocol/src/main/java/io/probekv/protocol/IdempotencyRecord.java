@@ -62,11 +62,6 @@ public record IdempotencyRecord(byte[] digest, ResultType type, byte[] payload) 
     CONDITION_FAILED
   }
 
-  /** Returns the record of a commit without a result. */
-  public static IdempotencyRecord ofCommit(byte[] digest) {
-    return new IdempotencyRecord(digest, ResultType.NONE, new byte[0]);
-  }
-
   /** Returns the TTL of the record of a request that asks for {@code ttlMs} and carries no time. */
   public static long computeUndatedTtlMs(long ttlMs) {
     return ttlMs <= 0 ? ttlMs : Math.max(ttlMs, MIN_UNDATED_TTL_MS);

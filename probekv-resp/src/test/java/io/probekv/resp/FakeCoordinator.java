@@ -91,7 +91,7 @@ final class FakeCoordinator implements CoordinatorAccess.Factory {
     return keys.stream().map(values::get).toList();
   }
 
-  private final class Attempt implements CoordinatorAccess {
+  private final class Attempt extends FakeAttempt {
     private final Role role;
     private boolean rolledBack;
 
@@ -103,23 +103,6 @@ final class FakeCoordinator implements CoordinatorAccess.Factory {
     public void sendRequest(TxnRequest request, Consumer<Reply> callback) {
       calls.add(new Call(this, request, callback));
     }
-
-    @Override
-    public void omitDuration() {}
-
-    @Override
-    public void truncateValues() {}
-
-    @Override
-    public void readWholeValues() {}
-
-    @Override
-    public long getLockWaitSpanMs() {
-      return 0;
-    }
-
-    @Override
-    public void requireCurrentValue(Key key) {}
 
     @Override
     public void sendRollback() {

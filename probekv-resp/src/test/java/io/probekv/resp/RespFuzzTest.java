@@ -208,7 +208,7 @@ public class RespFuzzTest {
       return null;
     }
 
-    private final class Attempt implements CoordinatorAccess {
+    private final class Attempt extends FakeAttempt {
       private boolean begun;
       private boolean open;
       private boolean pending;
@@ -231,23 +231,6 @@ public class RespFuzzTest {
               callback.accept(reply);
             });
       }
-
-      @Override
-      public void omitDuration() {}
-
-      @Override
-      public void truncateValues() {}
-
-      @Override
-      public void readWholeValues() {}
-
-      @Override
-      public long getLockWaitSpanMs() {
-        return 0;
-      }
-
-      @Override
-      public void requireCurrentValue(Key key) {}
 
       @Override
       public void sendRollback() {

@@ -9,10 +9,11 @@ import io.probekv.protocol.peer.TxnToken;
 import io.probekv.resp.codec.RespParser;
 import io.probekv.resp.scheduling.RespService;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** A {@code TXN.BEGIN} that the coordinator's start queue has no room for. */
+/** Commands that the coordinator's start queue has no room for. */
 class StartRefusalTest {
   private static final Reply.Failure REFUSAL = Reply.Failure.ofStartRefusal("", 0, 20);
 
@@ -52,18 +53,55 @@ class StartRefusalTest {
     assertThat(coordinator.getCommitCount()).isZero();
   }
 
+  @Test
+  void refusedPipelinesArePacedAndAllAdvance() {
+    int commandCount = 2000;
+    List<FakeConnection> pipelines =
+        List.of(connection, new FakeConnection(service, Role.READ_WRITE));
+    for (FakeConnection pipeline : pipelines) {
+      for (int index = 0; index < commandCount; index++) {
+        submitCommand(pipeline, "TXN.EXEC id" + index + " SET key" + index + " 1");
+      }
+    }
+    int activeCount = coordinator.getPendingRequestCount();
+
+    assertThat(refusePendingRequests() - activeCount).isBetween(1, 100);
+    loop.advanceClock(1);
+    assertThat(refusePendingRequests()).isBetween(1, 100);
+
+    for (int elapsedMs = 0; elapsedMs < 5000; elapsedMs++) {
+      loop.advanceClock(1);
+      refusePendingRequests();
+    }
+    assertThat(pipelines)
+        .allSatisfy(pipeline -> assertThat(pipeline.replies).hasSize(commandCount));
+  }
+
+  /** Returns the number of requests, including those that follow the refusals without a delay. */
+  private int refusePendingRequests() {
+    int requestCount = 0;
+    for (; coordinator.getPendingRequestCount() > 0; requestCount++) {
+      coordinator.answerNextRequest(REFUSAL);
+    }
+    return requestCount;
+  }
+
   private static long parseAge(String token) {
     return TxnToken.tryParse(token.getBytes(StandardCharsets.US_ASCII)).age();
   }
 
   private String runCommand(String command) {
+    submitCommand(connection, command);
+    coordinator.answerRequests();
+    return connection.replies.remove(0);
+  }
+
+  private static void submitCommand(FakeConnection connection, String command) {
     new RespParser()
         .parseInput(
             Unpooled.copiedBuffer(command + "\n", StandardCharsets.US_ASCII),
             () -> true,
             connection.interpreter::submitCommand);
     connection.scheduler.advance();
-    coordinator.answerRequests();
-    return connection.replies.remove(0);
   }
 }

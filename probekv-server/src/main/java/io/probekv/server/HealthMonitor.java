@@ -13,6 +13,7 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.probekv.core.txn.context.UserMetrics;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectReply.Replica;
@@ -58,7 +59,11 @@ final class HealthMonitor {
    */
   private @Nullable List<Integer> missingShardIds;
 
-  HealthMonitor() {
+  /** Without {@code exposesUserMetrics}, no metric has the name of a user or a label. */
+  HealthMonitor(boolean exposesUserMetrics) {
+    if (!exposesUserMetrics) {
+      meters.config().meterFilter(MeterFilter.deny(id -> id.getTag(UserMetrics.USER_TAG) != null));
+    }
     meters.config().meterFilter(new MetricDescriptions());
     // Prometheus's naming rules refuse these two of ProcessorMetrics.
     meters

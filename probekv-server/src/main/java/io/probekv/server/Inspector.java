@@ -23,6 +23,7 @@ import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.cluster.SlowServer;
 import io.probekv.protocol.wire.Codec;
+import io.probekv.server.loop.UtilizationMeter;
 import io.probekv.server.net.LoopContext;
 import io.probekv.server.net.LoopContext.Member;
 import io.probekv.server.net.PeerTransport;
@@ -66,6 +67,7 @@ final class Inspector {
   private final List<LoopContext> loops;
   private final List<Node> nodes;
   private final ServerStorage storage;
+  private final UtilizationMeter utilizationMeter = new UtilizationMeter();
 
   Inspector(List<LoopContext> loops, List<Node> nodes, ServerStorage storage) {
     this.nodes = nodes;
@@ -153,7 +155,8 @@ final class Inspector {
         statuses.stream().mapToLong(LoopStatus::mapVersion).min().orElseThrow(),
         statuses.stream().anyMatch(LoopStatus::isCutOffFromPlacement),
         statuses.get(0).startupWait(),
-        statuses.stream().mapToInt(LoopStatus::busyPercent).sum() / statuses.size());
+        utilizationMeter.measurePercent(
+            statuses.stream().mapToInt(LoopStatus::busyPercent).sum() / statuses.size()));
   }
 
   private static ReplicaStatus addVersionMismatches(ReplicaStatus status, PeerTransport transport) {

@@ -101,7 +101,7 @@ public final class Server {
     this.settings = settings;
     nodes = new Node[settings.loopCount()];
     Path tlsDirectory = settings.tlsDirectory();
-    monitor = new HealthMonitor();
+    monitor = new HealthMonitor(tlsDirectory == null || settings.exposesUserMetrics());
     Authenticator unaudited =
         tlsDirectory == null
             ? Authenticator.INSECURE
@@ -188,15 +188,17 @@ public final class Server {
     if (!assignment.isBootstrapping()) {
       WarmUp.loadNodeClasses();
     }
+    ClockFile clockFile = new ClockFile(directory.getPath(), assignment.clusterVersion());
     ServerStorage openedStorage =
         ServerStorage.open(
             directory,
+            clockFile.wasIntact(),
             loops.size(),
             StorageSettings.forMemory(settings.storageMemoryBytes())
                 .withSyncCounterDirectory(settings.syncCounterDirectory()),
             monitor.getMeters(),
             FatalErrors::haltProcess);
-    startNodes(assignment, openedStorage);
+    startNodes(assignment, openedStorage, clockFile);
     storage = openedStorage;
     inspector = new Inspector(loops, List.of(nodes), openedStorage);
     monitor.checkMembership(assignment.map(), assignment.serverId());
@@ -238,7 +240,7 @@ public final class Server {
     LOG.info("Stopped");
   }
 
-  private void startNodes(Assignment assignment, ServerStorage openedStorage) {
+  private void startNodes(Assignment assignment, ServerStorage openedStorage, ClockFile clockFile) {
     openedStorage.getShardSizes().selectShards(assignment.map(), assignment.serverId());
     openedStorage.setClusterVersion(assignment.clusterVersion());
     AddressMonitor addressMonitor = new AddressMonitor(bootstrapper, assignment);
@@ -255,7 +257,7 @@ public final class Server {
                   openedStorage.setClusterVersion(clusterVersion);
                 },
                 FatalErrors::haltWithReason),
-            new ClockFile(directory.getPath()),
+            clockFile,
             assignment.isBootstrapping(),
             map -> {
               bootstrapper.saveMap(map);
@@ -309,7 +311,8 @@ public final class Server {
                           assignment.map().clusterId(),
                           settings.tlsDirectory(),
                           settings.s3Endpoint(),
-                          settings.backupKeyFile()));
+                          settings.backupKeyFile(),
+                          this::sampleQueueingDelayMicros));
               node.getPlacement()
                   .setWarmUp(onDone -> WarmUp.startThread(() -> loop.execute(onDone)));
             }
@@ -325,6 +328,13 @@ public final class Server {
     }
     barrier.arriveAndAwaitAdvance();
     barrier.arriveAndAwaitAdvance();
+  }
+
+  private int sampleQueueingDelayMicros() {
+    return loops.stream()
+        .mapToInt(context -> context.getLoop().sampleQueueingDelayMicros())
+        .max()
+        .orElse(0);
   }
 
   private void handOverWork() {
@@ -351,7 +361,7 @@ public final class Server {
         channel,
         context.getLoop(),
         () -> {
-          network.authenticator().secureChannel(channel);
+          network.authenticator().secureChannel(channel, settings.usesNativeRespTls());
           respPipelines.get(context.getLoop().getLoopIndex()).install(channel.pipeline());
         });
   }

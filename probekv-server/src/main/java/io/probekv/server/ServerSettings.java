@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param allowsNewZone whether the server may join with a zone that the cluster does not have
  * @param isStandalone whether the server is a cluster by itself, and exchanges no peer message
  * @param tlsDirectory the server's credential, or null for no TLS and no authentication
+ * @param usesNativeRespTls whether the RESP port uses BoringSSL, which accepts only common keys
+ * @param exposesUserMetrics whether the HTTP port names users and labels although TLS is on
  * @param auditLogFile null for no audit log
  * @param s3Endpoint the only object store for backups, or null for none
  * @param backupKeyFile null to leave those backups unencrypted
@@ -33,6 +35,8 @@ public record ServerSettings(
     boolean allowsNewZone,
     boolean isStandalone,
     @Nullable Path tlsDirectory,
+    boolean usesNativeRespTls,
+    boolean exposesUserMetrics,
     @Nullable Path auditLogFile,
     @Nullable URI s3Endpoint,
     @Nullable Path backupKeyFile,

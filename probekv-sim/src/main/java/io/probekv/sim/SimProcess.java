@@ -19,7 +19,7 @@ public final class SimProcess {
   private final Counter discardedStates = meters.counter("probekv.replication.states.discarded");
 
   /** Random, so that comparing monotonic times of different processes fails. */
-  private final long monotonicOffsetMicros;
+  private long monotonicOffsetMicros;
 
   private long clockSkewMicros;
   private boolean running = true;
@@ -72,6 +72,16 @@ public final class SimProcess {
   public void pause() {
     paused = true;
     simulator.traceEvent(() -> "pause server " + serverId);
+  }
+
+  /** Like {@link #pause}, but the monotonic clock stands still until the returned task resumes. */
+  public Runnable suspend() {
+    long monotonicMicros = getMonotonicMicros();
+    pause();
+    return () -> {
+      monotonicOffsetMicros = monotonicMicros - simulator.getNowMicros();
+      resume();
+    };
   }
 
   public void resume() {

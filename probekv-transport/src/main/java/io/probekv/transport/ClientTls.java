@@ -1,5 +1,6 @@
 package io.probekv.transport;
 
+import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -22,14 +23,27 @@ public final class ClientTls {
    * Reads the PEM files {@code ca.crt}, {@code tls.crt} and {@code tls.key} in {@code directory}.
    */
   public static JdkSslContext loadContext(Path directory) {
-    return (JdkSslContext) createContext(directory, SslProvider.JDK);
+    return (JdkSslContext)
+        createContext(directory, SslContextBuilder.forClient().sslProvider(SslProvider.JDK));
   }
 
-  /** Like {@link #loadContext}, with any {@code provider}. */
-  public static SslContext createContext(Path directory, SslProvider provider) {
+  /** Like {@link #loadContext}, with BoringSSL. The files must have {@link CommonKeys}. */
+  public static SslContext loadNativeContext(Path directory) {
+    return createContext(
+        directory,
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.OPENSSL)
+            .applicationProtocolConfig(
+                new ApplicationProtocolConfig(
+                    ApplicationProtocolConfig.Protocol.ALPN,
+                    ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                    ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                    CommonKeys.ALPN_NAME)));
+  }
+
+  private static SslContext createContext(Path directory, SslContextBuilder builder) {
     try {
-      return SslContextBuilder.forClient()
-          .sslProvider(provider)
+      return builder
           .protocols(PROTOCOL)
           .trustManager(PemFiles.openStream(directory.resolve("ca.crt")))
           .keyManager(

@@ -6,6 +6,9 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -41,5 +44,20 @@ public final class PemFiles {
 
   public static InputStream openStream(Path file) throws IOException {
     return new ByteArrayInputStream(readText(file).getBytes(StandardCharsets.UTF_8));
+  }
+
+  public static List<X509Certificate> readCertificates(Path file) throws IOException {
+    try (InputStream input = openStream(file)) {
+      List<X509Certificate> certificates =
+          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+              .map(X509Certificate.class::cast)
+              .toList();
+      if (certificates.isEmpty()) {
+        throw new IOException(file + " contains no certificate");
+      }
+      return certificates;
+    } catch (CertificateException e) {
+      throw new IOException(file + " is not a PEM certificate", e);
+    }
   }
 }

@@ -32,12 +32,13 @@ public final class ReloadingSslContext extends SSLContext {
     private final Path directory;
     private List<String> contents = List.of();
     private SSLContext current;
+    private boolean hasCommonKeys;
 
     Delegate(Path directory) {
       this.directory = directory;
       // The contents are read first, so that a change during the load causes another.
       contents = tryReadContents();
-      current = ClientTls.loadContext(directory).context();
+      current = loadContext();
     }
 
     synchronized SSLContext getCurrent() {
@@ -45,12 +46,22 @@ public final class ReloadingSslContext extends SSLContext {
       if (!latest.equals(contents)) {
         contents = latest;
         try {
-          current = ClientTls.loadContext(directory).context();
+          current = loadContext();
         } catch (IllegalArgumentException incompleteFiles) {
           // The next change of a file causes another attempt.
         }
       }
       return current;
+    }
+
+    private SSLContext loadContext() {
+      SSLContext loaded = ClientTls.loadContext(directory).context();
+      try {
+        hasCommonKeys = CommonKeys.areUsedBy(directory);
+      } catch (IOException replacedFile) {
+        hasCommonKeys = false;
+      }
+      return loaded;
     }
 
     private List<String> tryReadContents() {
@@ -82,8 +93,14 @@ public final class ReloadingSslContext extends SSLContext {
     }
 
     @Override
-    protected SSLEngine engineCreateSSLEngine(String host, int port) {
-      return getCurrent().createSSLEngine(host, port);
+    protected synchronized SSLEngine engineCreateSSLEngine(String host, int port) {
+      SSLEngine engine = getCurrent().createSSLEngine(host, port);
+      if (hasCommonKeys) {
+        SSLParameters parameters = engine.getSSLParameters();
+        parameters.setApplicationProtocols(new String[] {CommonKeys.ALPN_NAME});
+        engine.setSSLParameters(parameters);
+      }
+      return engine;
     }
 
     @Override

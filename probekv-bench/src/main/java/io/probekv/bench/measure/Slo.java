@@ -23,7 +23,7 @@ public final class Slo {
    * Returns whether {@code step} misses the SLO even if all of its payments that {@code measured}
    * does not yet have are fast and succeed.
    */
-  public static boolean isCertainlyMissed(Measurements measured, Schedule.Step step) {
+  public static boolean isAlreadyViolated(Measurements measured, Schedule.Step step) {
     double meanCount = step.getMeanRate() * step.seconds();
     long failed = measured.getCount(Metrics.FAILED);
     // Six standard deviations of the Poisson count.

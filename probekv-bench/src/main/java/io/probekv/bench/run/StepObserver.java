@@ -73,7 +73,7 @@ final class StepObserver implements ScheduleRunner.Observer {
     Schedule schedule = recorder.getSchedule();
     int stepIndex = schedule.findStepIndex(runSecond);
     return IntStream.rangeClosed(Math.max(1, stepIndex - 1), stepIndex)
-        .anyMatch(i -> Slo.isCertainlyMissed(recorder.getStep(i), schedule.getStep(i)));
+        .anyMatch(i -> Slo.isAlreadyViolated(recorder.getStep(i), schedule.getStep(i)));
   }
 
   @Override

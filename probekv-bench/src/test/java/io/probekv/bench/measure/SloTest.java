@@ -25,6 +25,6 @@ class SloTest {
     }
     measured.addCount(Metrics.FAILED, failedCount);
 
-    assertThat(Slo.isCertainlyMissed(measured, new Schedule.Step(10_000, 100))).isEqualTo(expected);
+    assertThat(Slo.isAlreadyViolated(measured, new Schedule.Step(10_000, 100))).isEqualTo(expected);
   }
 }

@@ -185,7 +185,7 @@ public final class AcceptLossCommand implements Callable<Integer> {
         printLine(shard.formatName() + " is unavailable: " + String.join("; ", shard.causes()));
       }
     }
-    planner.listObstacles().forEach(this::printLine);
+    planner.listBlockingCauses().forEach(this::printLine);
   }
 
   private void printLosses(

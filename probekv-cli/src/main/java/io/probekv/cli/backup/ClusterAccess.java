@@ -31,7 +31,7 @@ final class ClusterAccess {
       names = "--threads",
       paramLabel = "N",
       description =
-          "Slot ranges to process at once (default, per server: 1 for a backup and 4 for a restore; at most 64). For s3://, the number on each server.")
+          "Slot ranges to process at once (default, per server: 1 for a backup and 4 for a restore; at most 64). For s3://, the number on each server (default: 2 to 8, by its heap).")
   @Nullable Integer threadCount;
 
   /** Returns the servers' job for {@code path}, or null if that is local. */

@@ -97,7 +97,6 @@ public final class RestoreCommand implements Callable<Integer> {
                     new FileSource(
                         client,
                         Path.of(Objects.requireNonNull(path)),
-                        options.prefix(),
                         cluster.getThreadCount(client, ClusterAccess.RESTORE_THREADS_PER_SERVER),
                         temporaryDirectory,
                         spec.commandLine().getOut(),

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -37,11 +36,8 @@ final class LocalFaults {
     SPLIT
   }
 
-  /** With fewer, some voter has no witness, and resumes only after a clean stop. */
-  private static final int MIN_WITNESSED_SERVER_COUNT = 6;
-
-  private static final long EXCLUSION_MS = 4000;
-  private static final Duration RESUMPTION_TIMEOUT = Duration.ofSeconds(15);
+  /** How long the other zones commit alone before the reboot. */
+  private static final long OUTAGE_MS = 4000;
 
   private final LocalCluster cluster;
   private final Random random;
@@ -145,9 +141,9 @@ final class LocalFaults {
       cluster.killServer(server.id());
       otherIds.remove((Integer) server.id());
     }
-    Thread.sleep(EXCLUSION_MS);
+    Thread.sleep(OUTAGE_MS);
     int id = otherIds.get(random.nextInt(otherIds.size()));
-    if (cluster.getServers().size() < MIN_WITNESSED_SERVER_COUNT || random.nextInt(4) == 0) {
+    if (random.nextInt(4) == 0) {
       cluster.stopServer(id);
     }
     boolean losesDisk = random.nextInt(3) == 0;
@@ -158,14 +154,7 @@ final class LocalFaults {
     }
     cluster.deleteSyncCounter(id);
     cluster.startServer(id);
-    log.accept(
-        "server "
-            + id
-            + " has rebooted on "
-            + (losesDisk ? "an empty disk" : "its disk")
-            + (cluster.tryWaitUntilReady(id, RESUMPTION_TIMEOUT)
-                ? ", and is ready"
-                : ", and waits"));
+    log.accept("server " + id + " has rebooted on " + (losesDisk ? "an empty disk" : "its disk"));
   }
 
   private void blockOneDirection(int id) throws IOException {

@@ -4,7 +4,6 @@ import static io.probekv.server.command.OptionChecks.requireRange;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.probekv.client.ClientOptions;
-import io.probekv.protocol.cluster.ClusterMap;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -37,9 +36,6 @@ public record ClusterSettings(
    * doubling some. With more, the further shards and stripes cost more than that saves.
    */
   private static final int MIN_LOOPS_FOR_ONE_SHARD_EACH = 3;
-
-  private static final int MIN_CPUS_FOR_LOOP_PER_SHARD = 4;
-  private static final int MAX_DEFAULT_LOOP_COUNT = 16;
 
   static final int MAX_DEFAULT_HEAP_MB = 2048;
 
@@ -89,31 +85,17 @@ public record ClusterSettings(
             : 2 * loops;
     long memoryMb =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    int shards = shardCount != 0 ? shardCount : shardsPerServer * serverCount;
-    int heap =
-        heapMb != 0
-            ? heapMb
-            : (int) Math.max(256, Math.min(MAX_DEFAULT_HEAP_MB, memoryMb / 4 / serverCount));
     return new ClusterSettings(
         serverCount,
-        shards,
+        shardCount != 0 ? shardCount : shardsPerServer * serverCount,
         basePort != 0 ? basePort : LoopbackPorts.findFreeRange(PORTS_PER_SERVER * serverCount),
         zoneRttMs,
         cpuList,
-        loopCount == 0 && fitsLoopForEachShard(shards, heap) ? Math.max(loops, shards) : loops,
-        heap,
+        loops,
+        heapMb != 0
+            ? heapMb
+            : (int) Math.max(256, Math.min(MAX_DEFAULT_HEAP_MB, memoryMb / 4 / serverCount)),
         serverArguments);
-  }
-
-  /**
-   * Returns whether each replica should have a loop of its own, so that no leader shares its thread
-   * with a follower. The leaders must then leave half of the CPUs to the other threads.
-   */
-  private boolean fitsLoopForEachShard(int shards, int serverHeapMb) {
-    return serverCount == ClusterMap.REPLICATION_FACTOR
-        && getCpusPerServer() >= MIN_CPUS_FOR_LOOP_PER_SHARD
-        && shards <= Math.min(MAX_DEFAULT_LOOP_COUNT, serverCount * (getCpusPerServer() / 2))
-        && serverHeapMb >= MAX_DEFAULT_HEAP_MB / 2;
   }
 
   /** Returns options that authenticate with the credentials of the servers, if they use TLS. */

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -179,11 +178,6 @@ public final class LocalCluster implements AutoCloseable {
     for (LocalServer server : servers) {
       ServerWaits.waitForEndpoint(server, "/ready");
     }
-  }
-
-  /** Returns whether the server's replicas have recovered and know their leaders in time. */
-  public boolean tryWaitUntilReady(int serverId, Duration timeout) throws IOException {
-    return ServerWaits.tryWaitForEndpoint(getServer(serverId), "/ready", timeout);
   }
 
   /** Makes the next start of a stopped server one after a reboot. */

@@ -53,8 +53,7 @@ final class ServerWaits {
     }
   }
 
-  static boolean tryWaitForEndpoint(LocalServer server, String path, Duration timeout)
-      throws IOException {
+  static void waitForEndpoint(LocalServer server, String path) throws IOException {
     URI uri = URI.create("http://" + server.httpAddress() + path);
     Condition isServing =
         () -> {
@@ -63,15 +62,9 @@ final class ServerWaits {
           }
           return isOkOrRemoved(uri);
         };
-    return waitUntil(timeout, isServing);
-  }
-
-  static void waitForEndpoint(LocalServer server, String path) throws IOException {
-    if (!tryWaitForEndpoint(server, path, START_TIMEOUT)) {
+    if (!waitUntil(START_TIMEOUT, isServing)) {
       throw new IOException(
-          "http://"
-              + server.httpAddress()
-              + path
+          uri
               + " did not return 200 within "
               + START_TIMEOUT.toSeconds()
               + " s; see "

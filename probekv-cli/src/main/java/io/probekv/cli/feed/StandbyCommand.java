@@ -3,11 +3,14 @@ package io.probekv.cli.feed;
 import io.probekv.cli.common.ConnectOptions;
 import io.probekv.cli.common.JsonOutput;
 import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ProbeKvException;
+import io.probekv.client.TransactionOptions;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.internal.ShardControl;
 import io.probekv.client.internal.StandbyAdmin;
 import io.probekv.client.internal.StandbyStatus;
 import io.probekv.protocol.Printable;
+import io.probekv.protocol.control.WriteMode;
 import io.probekv.transport.Addresses;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -83,7 +86,17 @@ public final class StandbyCommand {
               description = "Leave the primary running, now and later, as for a drill.")
           boolean skipsFence)
       throws IOException {
-    return runOperation(options, admin -> admin.promote(!skipsFence));
+    runOperation(options, admin -> admin.promote(!skipsFence));
+    try (ProbeKvClient client = options.connection.connectClient()) {
+      warnOfPartialRestore(client);
+    } catch (ProbeKvException e) {
+      spec.commandLine()
+          .getErr()
+          .println(
+              "Could not check for an incomplete restore: "
+                  + Printable.escapeText(String.valueOf(e.getMessage())));
+    }
+    return 0;
   }
 
   @Command(
@@ -109,6 +122,20 @@ public final class StandbyCommand {
       }
     }
     return 0;
+  }
+
+  private void warnOfPartialRestore(ProbeKvClient client) {
+    client.runTransactionWithoutResult(
+        TransactionOptions.READ_ONLY,
+        transaction ->
+            transaction.scan(
+                WriteMode.RESTORE_MARKER_PREFIX.toString(),
+                marker ->
+                    spec.commandLine()
+                        .getErr()
+                        .println(
+                            "Warning: the cluster has the partial data of an incomplete restore. To accept it, delete the key "
+                                + Printable.escapeText(marker.key().toString()))));
   }
 
   private void printProgress(StandbyStatus status) {

@@ -98,10 +98,10 @@ public record ShardHealth(
         causes,
         leader == null ? findPossibleLoss(voters, replicas) : null,
         leader == null ? null : leader.size(),
-        state == State.UNAVAILABLE ? findRemedy(voters, replicas, causesByServer) : null);
+        state == State.UNAVAILABLE ? findRecoveryAction(voters, replicas, causesByServer) : null);
   }
 
-  private static String findRemedy(
+  private static String findRecoveryAction(
       List<Integer> voters,
       List<InspectReply.Replica> replicas,
       Map<Integer, String> causesByServer) {
@@ -131,14 +131,6 @@ public record ShardHealth(
               + voters;
     }
     String repair = "start, reconnect or free disk space on servers " + failedIds;
-    List<Integer> boundIds =
-        statuses.stream()
-            .filter(ReplicaStatus::isWaitingForRevocation)
-            .map(ReplicaStatus::serverId)
-            .toList();
-    if (!boundIds.isEmpty()) {
-      return repair + "; if they will not return, run 'probekv trust-disk' for servers " + boundIds;
-    }
     return recoveringIds.isEmpty()
         ? repair + "; a server whose disk is lost starts on an empty directory"
         : repair

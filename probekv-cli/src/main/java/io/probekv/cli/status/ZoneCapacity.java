@@ -36,7 +36,7 @@ final class ZoneCapacity {
     return meanPercent * Math.sqrt(loadFactor) < SATURATED_PERCENT
         ? List.of()
         : List.of(
-            "the event loops are %d%% busy, so the cluster probably could not carry this load without one zone; add servers or cores"
+            "the servers are %d%% busy, so the cluster probably could not carry this load without one zone; add servers or cores"
                 .formatted(Math.round(meanPercent)));
   }
 }

@@ -10,17 +10,17 @@ class ClusterSettingsTest {
   @ParameterizedTest
   @CsvSource({
     // Servers, CPUs, heap, given shards and loops, resolved shards and loops
-    "3, 0-11, 2048, 0, 0, 6, 6",
-    "3, 0-11, 2048, 6, 0, 6, 6",
-    "3, 0-23, 2048, 0, 0, 12, 12",
+    "3, 0-11, 2048, 0, 0, 6, 3",
+    "3, 0-11, 2048, 6, 0, 6, 3",
+    "3, 0-23, 2048, 0, 0, 12, 4",
     "3, 0-11, 2048, 9, 0, 9, 3",
     "3, 0-11, 2048, 1, 0, 1, 3",
-    "3, 0-11, 2048, 0, 3, 6, 3",
+    "3, 0-11, 2048, 0, 6, 6, 6",
     "3, 0-11, 512, 0, 0, 6, 3",
     "3, 0-5, 2048, 0, 0, 6, 1",
     "6, 0-23, 2048, 0, 0, 12, 3"
   })
-  void eachReplicaOfThreeServersGetsALoopIfTheLeadersLeaveHalfOfTheCpus(
+  void defaultLoopsAndShardsFollowTheCpusPerServer(
       int serverCount,
       String cpuList,
       int heapMb,

@@ -76,23 +76,6 @@ final class ClusterReportTest {
   }
 
   @Test
-  void shardThatCannotRevokeAnExclusionNamesTheServerToTrust() {
-    ReplicaStatus bound =
-        createStatus(1, ReplicaStatus.Role.CANDIDATE, List.of(), false)
-            .replicas()
-            .get(0)
-            .status()
-            .appendWaitReason(ReplicaStatus.REVOCATION_WAIT_REASON + 2);
-    ShardHealth health =
-        ShardHealth.diagnoseGroup(
-            MAP.shards().get(0),
-            List.of(new InspectReply.Replica(bound, null, 0, null)),
-            Map.of(2, "is down"),
-            new ReplicaRequirement(MAP));
-    assertThat(health.remedy()).contains("on servers [2]", "'probekv trust-disk' for servers [1]");
-  }
-
-  @Test
   void loadThatNeedsEveryZoneGetsAWarning() {
     assertThat(createLoadReport(50, "").warnings()).isEmpty();
     assertThat(createLoadReport(90, "").warnings()).singleElement().asString().contains("90% busy");

@@ -120,7 +120,7 @@ final class FeedFetcher {
 
   /** Entries that share one timestamp can exceed the credit before any of them is deliverable. */
   private boolean isFull(ShardStream shard) {
-    return shard.getQueuedBytes() >= computeCreditBytes(shard)
+    return (shard.awaitsCursor || shard.getQueuedBytes() >= computeCreditBytes(shard))
         && shard.position.getCompleteTimestamp() > receiver.getDeliveredTimestamp();
   }
 
@@ -233,7 +233,6 @@ final class FeedFetcher {
     }
     shard.isBehind = result.isTruncated();
     if (shard.isBehind) {
-
       addExtraCredit(
           shard,
           Math.min(

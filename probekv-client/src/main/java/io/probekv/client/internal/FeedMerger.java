@@ -45,6 +45,7 @@ final class FeedMerger implements FeedFetcher.Receiver {
   private final FeedFilter filter;
   private final FeedFetcher fetcher;
   private final Map<Integer, ShardStream> streamsByFirstSlot = new TreeMap<>();
+  private final @Nullable LongPredicate largePageLimit;
   private FeedCursor cursor;
 
   /** The streams that are less than {@link #MIN_BATCH_MICROS} ahead of the cursor. */
@@ -56,9 +57,13 @@ final class FeedMerger implements FeedFetcher.Receiver {
   private @Nullable RuntimeException failure;
   private volatile @Nullable String delayReason;
   private volatile long savedTimestamp;
-  private LongPredicate largePageLimit = sizeBytes -> true;
 
-  FeedMerger(FeedTransport transport, FeedOptions options, FeedCursor cursor) {
+  FeedMerger(
+      FeedTransport transport,
+      FeedOptions options,
+      FeedCursor cursor,
+      @Nullable LongPredicate largePageLimit) {
+    this.largePageLimit = largePageLimit;
     this.transport = transport;
     this.options = options;
     filter =
@@ -97,13 +102,9 @@ final class FeedMerger implements FeedFetcher.Receiver {
     fetcher.limitCredit(totalBytes);
   }
 
-  void limitLargePages(LongPredicate tryReserve) {
-    largePageLimit = tryReserve;
-  }
-
   @Override
   public boolean admitLargePage(long sizeBytes) {
-    if (failure == null && !largePageLimit.test(sizeBytes)) {
+    if (failure == null && largePageLimit != null && !largePageLimit.test(sizeBytes)) {
       stop(
           new ProbeKvException(
               ErrorCode.OVERLOADED,
@@ -216,7 +217,8 @@ final class FeedMerger implements FeedFetcher.Receiver {
         isStalled(),
         savedTimestamp,
         /* acceptsEncodedEntries= */ true,
-        cursor.timestamp());
+        cursor.timestamp(),
+        /* defersLargeEntries= */ largePageLimit != null);
   }
 
   @Override
@@ -238,6 +240,8 @@ final class FeedMerger implements FeedFetcher.Receiver {
     boolean wasBlocking = position.getCompleteTimestamp() <= cursor.timestamp();
     awaitedCount -= countIfAwaited(stream);
     stream.addPage(result.page());
+    stream.awaitsCursor =
+        largePageLimit != null && stream.isBehind && result.page().computeSizeBytes() == 0;
     awaitedCount += countIfAwaited(stream);
     if (status.endSlot() < Key.SLOT_COUNT && !streamsByFirstSlot.containsKey(status.endSlot())) {
       ShardStream child = new ShardStream(status.endSlot(), position);

@@ -26,14 +26,24 @@ public final class MergedSubscription implements Subscription {
   private final FeedMerger merger;
   private final FeedCursor startCursor;
 
-  private MergedSubscription(FeedTransport transport, FeedOptions options, FeedCursor startCursor) {
+  private MergedSubscription(
+      FeedTransport transport,
+      FeedOptions options,
+      FeedCursor startCursor,
+      @Nullable LongPredicate largePageLimit) {
     this.transport = transport;
     this.startCursor = startCursor;
-    merger = new FeedMerger(transport, options, startCursor);
+    merger = new FeedMerger(transport, options, startCursor, largePageLimit);
     transport.execute(merger::tick);
   }
 
-  public static CompletableFuture<Subscription> open(FeedTransport transport, FeedOptions options) {
+  /**
+   * With a {@code largePageLimit}, the shards send a page that exceeds its credit only when it is
+   * the next to be delivered. The limit gets its size, on the client's loop. If it returns false,
+   * the subscription fails with {@code OVERLOADED}.
+   */
+  public static CompletableFuture<Subscription> open(
+      FeedTransport transport, FeedOptions options, @Nullable LongPredicate largePageLimit) {
     long clusterId = transport.getClusterMap().clusterId();
     FeedCursor cursor = options.cursor();
     if (cursor == null) {
@@ -45,7 +55,10 @@ public final class MergedSubscription implements Subscription {
                   throw FeedMerger.createFeedOffError();
                 }
                 return new MergedSubscription(
-                    transport, options, new FeedCursor(clusterId, summary.resolvedTimestamp()));
+                    transport,
+                    options,
+                    new FeedCursor(clusterId, summary.resolvedTimestamp()),
+                    largePageLimit);
               });
     }
     if (cursor.clusterId() != clusterId) {
@@ -55,7 +68,8 @@ public final class MergedSubscription implements Subscription {
               + ", but this is cluster "
               + ClusterMap.formatClusterId(clusterId));
     }
-    return CompletableFuture.completedFuture(new MergedSubscription(transport, options, cursor));
+    return CompletableFuture.completedFuture(
+        new MergedSubscription(transport, options, cursor, largePageLimit));
   }
 
   @Override
@@ -85,14 +99,6 @@ public final class MergedSubscription implements Subscription {
   /** Lowers the bytes that all shards together may send ahead of the consumer. */
   public void limitCredit(long totalBytes) {
     transport.execute(() -> merger.limitCredit(totalBytes));
-  }
-
-  /**
-   * Passes the size of each page that exceeds its credit to {@code tryReserve}, on the client's
-   * loop. If that returns false, the subscription fails with {@code OVERLOADED}.
-   */
-  public void limitLargePages(LongPredicate tryReserve) {
-    transport.execute(() -> merger.limitLargePages(tryReserve));
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Sends {@link ShardRequest}s, through failovers and splits. They need the admin role. A request is
@@ -65,16 +66,23 @@ public final class ShardControl {
   public CompletableFuture<List<ShardResult>> loadWrites(
       long ownerId, WriteList writes, Duration timeout) {
     ClusterMap map = transport.getClusterMap();
-    Map<ShardInfo, WriteList.Builder> buildersByShard =
+    Map<ShardInfo, IntStream.Builder> indexesByShard =
         new TreeMap<>(Comparator.comparingInt(ShardInfo::firstSlot));
-    for (WriteCursor cursor = new WriteCursor().reset(writes); cursor.next(); ) {
-      buildersByShard
-          .computeIfAbsent(map.findShard(cursor.getSlot()), shard -> new WriteList.Builder())
-          .appendCopy(cursor);
+    for (int i = 0; i < writes.size(); ) {
+      ShardInfo shard = map.findShard(writes.getSlot(i));
+      IntStream.Builder indexes =
+          indexesByShard.computeIfAbsent(shard, unused -> IntStream.builder());
+      do {
+        indexes.add(i++);
+      } while (i < writes.size() && shard.containsSlot(writes.getSlot(i)));
     }
     Map<ShardInfo, ShardRequest> loads = new LinkedHashMap<>();
-    buildersByShard.forEach(
-        (shard, builder) -> loads.put(shard, new ShardRequest.Load(ownerId, builder.build())));
+    indexesByShard.forEach(
+        (shard, builder) -> {
+          int[] indexes = builder.build().toArray();
+          WriteList part = writes.select(indexes, indexes.length, new WriteCursor());
+          loads.put(shard, new ShardRequest.Load(ownerId, part));
+        });
     return sendToShards(loads, timeout);
   }
 

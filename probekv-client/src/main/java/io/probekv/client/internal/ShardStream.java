@@ -23,6 +23,11 @@ final class ShardStream {
   /** Whether the shard had more than the last page held. */
   boolean isBehind;
 
+  /**
+   * Whether the shard may have deferred a large entry until the cursor reaches {@link #position}.
+   */
+  boolean awaitsCursor;
+
   /** Its credit beyond an equal share. */
   int extraCreditBytes;
 

@@ -27,10 +27,8 @@ public final class StandbyAdmin {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final long POLL_INTERVAL_MICROS = 100_000;
 
-  /** After this long, every puller uses new addresses, so further progress proves them right. */
-  private static final long ADDRESS_CHANGE_MICROS = 1_000_000;
-
-  private static final long ADDRESS_TIMEOUT_MICROS = 10_000_000;
+  private static final long CATCH_UP_MARGIN_MICROS = 1_000_000;
+  private static final long ADDRESS_TIMEOUT_MICROS = 12_000_000;
 
   private final ProbeKvClient client;
 
@@ -64,7 +62,7 @@ public final class StandbyAdmin {
               if (isStandby && control != null && control.id() == mode.ownerId()) {
                 return control.plan() == null || control.settings().source().equals(source)
                     ? connectSource(control.id(), source)
-                    : replaceSource(control, source);
+                    : replaceSource(control.id(), source);
               }
               return (isStandby
                       ? claimCluster(newId)
@@ -78,51 +76,37 @@ public final class StandbyAdmin {
         .thenCompose(state -> awaitConnection(id));
   }
 
-  /** Restores the previous addresses if the servers report a problem and make no progress. */
-  private CompletableFuture<StandbyStatus> replaceSource(StandbyControl control, String source) {
-    return connectSource(control.id(), source)
-        .thenCompose(unused -> awaitDuration(2 * ADDRESS_CHANGE_MICROS))
-        .thenCompose(
-            first ->
-                awaitProgress(first)
-                    .thenCompose(
-                        last ->
-                            hasAdvanced(first, last)
-                                ? CompletableFuture.completedFuture(last)
-                                : restoreSource(control, last.problems().get(0))));
-  }
-
-  private CompletableFuture<StandbyStatus> awaitDuration(long durationMicros) {
-    long endMicros = shards.getTransport().getNowMicros() + durationMicros;
-    return awaitStatus(status -> shards.getTransport().getNowMicros() >= endMicros);
-  }
-
-  private CompletableFuture<StandbyStatus> awaitProgress(StandbyStatus first) {
+  /** Proposes {@code source}, and withdraws it unless the servers reach the primary there. */
+  private CompletableFuture<StandbyStatus> replaceSource(long id, String source) {
     long endMicros = shards.getTransport().getNowMicros() + ADDRESS_TIMEOUT_MICROS;
-    return awaitStatus(
-        status ->
-            hasAdvanced(first, status)
-                || (shards.getTransport().getNowMicros() >= endMicros
-                    && !status.problems().isEmpty()));
+    return configure(id, source, StandbyControl.Goal.FOLLOW)
+        .thenCompose(
+            state ->
+                awaitStatus(
+                    status ->
+                        source.equals(status.source())
+                            || shards.getTransport().getNowMicros() >= endMicros))
+        .thenCompose(
+            status ->
+                source.equals(status.source())
+                    ? CompletableFuture.completedFuture(status)
+                    : withdrawSource(id, source, status.problems()));
   }
 
-  private static boolean hasAdvanced(StandbyStatus first, StandbyStatus last) {
-    return last.state() == StandbyStatus.State.PROMOTING
-        || last.state() == StandbyStatus.State.PROMOTED
-        || last.copiedPercent() != first.copiedPercent()
-        || !Objects.equals(last.timestamp(), first.timestamp());
-  }
-
-  private CompletableFuture<StandbyStatus> restoreSource(StandbyControl control, String problem) {
-    String previous = control.settings().source();
-    return configure(control.id(), previous, StandbyControl.Goal.FOLLOW)
+  private CompletableFuture<StandbyStatus> withdrawSource(
+      long id, String source, List<String> problems) {
+    return configure(id, "", StandbyControl.Goal.FOLLOW)
         .thenApply(
             state -> {
+              StandbyStatus status = StandbyStatus.of(state);
+              if (source.equals(status.source())) {
+                return status;
+              }
               throw new IllegalStateException(
                   "the standby keeps the source "
-                      + previous
-                      + ", because it made no progress with the new one: "
-                      + problem);
+                      + status.source()
+                      + ", because its primary did not answer at the new one: "
+                      + String.join("; ", problems));
             });
   }
 
@@ -134,7 +118,7 @@ public final class StandbyAdmin {
                 awaitTimestamp(
                     Objects.requireNonNullElse(status.timestamp(), 0L)
                         + 1000 * Objects.requireNonNullElse(status.lagMs(), 0L)
-                        + ADDRESS_CHANGE_MICROS));
+                        + CATCH_UP_MARGIN_MICROS));
   }
 
   private CompletableFuture<StandbyStatus> awaitTimestamp(long timestamp) {

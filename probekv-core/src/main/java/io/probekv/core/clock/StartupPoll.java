@@ -5,12 +5,14 @@ import io.probekv.protocol.cluster.ServerInfo;
 import io.probekv.protocol.peer.LogSummary;
 import io.probekv.protocol.peer.PlacementMessage.ClockReading;
 import io.probekv.protocol.peer.StartupReport;
+import io.probekv.protocol.peer.TimeValidity;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The recent readings of the other servers that wait for the cluster's time, and the choice of whom
  * to ask.
  *
- * <p>Each server reports to the <em>collectors</em>, which are the lowest ids that answer. Any
- * server that has enough reports may end the wait, so a wrong choice of collectors costs only time.
+ * <p>Each server reports to the <em>collectors</em>, which are the lowest ids that answer. A wrong
+ * choice of collectors costs only time, because coverage is checked by whoever decides.
  */
 final class StartupPoll {
   /** More than one, so that a collector that reaches only some servers delays nothing. */
@@ -68,19 +70,42 @@ final class StartupPoll {
     return isCovered;
   }
 
+  /** Discards the result of the current round, whose reports are of an earlier generation. */
+  void resetCoverage() {
+    isCovered = false;
+  }
+
+  boolean isCollector() {
+    return collectorIds.contains(ownId);
+  }
+
+  /**
+   * Returns the lower median of the waiting servers' wall clocks, so no single one sets it ahead.
+   */
+  long computeMedianWallClock(long ownMicros) {
+    long nowMs = getMonotonicMs.getAsLong();
+    LongStream otherMicros =
+        entriesByServerId.values().stream()
+            .mapToLong(entry -> entry.reading().timeMicros() + (nowMs - entry.receivedMs()) * 1000);
+    long[] sortedMicros =
+        LongStream.concat(LongStream.of(ownMicros), otherMicros).sorted().toArray();
+    return sortedMicros[(sortedMicros.length - 1) / 2];
+  }
+
   /** Returns the servers that the first collector waits for. */
   List<Integer> getAwaitedIds() {
     return awaitedIds;
   }
 
   StartupReport createReport(@Nullable List<LogSummary> ownLogs) {
-    return new StartupReport(
-        ownLogs, collectorIds, collectorIds.contains(ownId) ? awaitedIds : List.of());
+    return new StartupReport(ownLogs, collectorIds, isCollector() ? awaitedIds : List.of());
   }
 
-  /** Evaluates the current readings and {@code ownLogs}, and returns the servers to ask next. */
+  /**
+   * Evaluates {@code ownLogs} and the reports of {@code generation}, and returns whom to ask next.
+   */
   Set<Integer> startRound(
-      ClusterMap map, List<Integer> peerIds, @Nullable List<LogSummary> ownLogs) {
+      ClusterMap map, List<Integer> peerIds, @Nullable List<LogSummary> ownLogs, long generation) {
     long nowMs = getMonotonicMs.getAsLong();
     entriesByServerId.values().removeIf(entry -> nowMs - entry.receivedMs() > MAX_AGE_MS);
     collectorIds =
@@ -90,11 +115,11 @@ final class StartupPoll {
             .sorted()
             .limit(COLLECTOR_COUNT)
             .toList();
-    checkCoverage(map, ownLogs);
+    checkCoverage(map, ownLogs, generation);
     return chooseTargets(map, peerIds);
   }
 
-  private void checkCoverage(ClusterMap map, @Nullable List<LogSummary> ownLogs) {
+  private void checkCoverage(ClusterMap map, @Nullable List<LogSummary> ownLogs, long generation) {
     ShardCoverage coverage = new ShardCoverage();
     if (ownLogs != null) {
       coverage.addReport(ownId, ownLogs);
@@ -102,7 +127,8 @@ final class StartupPoll {
     entriesByServerId.forEach(
         (serverId, entry) -> {
           List<LogSummary> logs = findLogs(map, serverId, entry.reading());
-          if (logs != null) {
+          TimeValidity validity = entry.reading().validity();
+          if (logs != null && (validity == null || validity.generation() == generation)) {
             coverage.addReport(serverId, logs);
           }
         });

@@ -40,7 +40,7 @@ public final class HashIndex {
 
   /** Returns the position of the first entry with {@code hash}, or -1. */
   public int findFirst(int hash) {
-    return findFrom(hash, getHome(hash));
+    return findFrom(hash, getInitialPosition(hash));
   }
 
   /** Returns the position of the entry with {@code hash} that follows {@code position}, or -1. */
@@ -50,7 +50,7 @@ public final class HashIndex {
 
   /** Returns the position of an entry that {@link #addEntry} has added. */
   public int getPosition(int hash, int id) {
-    int position = getHome(hash);
+    int position = getInitialPosition(hash);
     for (long entry = encodeEntry(hash, id);
         entries[position] != entry;
         position = getNext(position)) {
@@ -70,11 +70,11 @@ public final class HashIndex {
   }
 
   /**
-   * Returns the id at the home position of {@code hash}, which may have another hash, or 0. It has
-   * no branch, so the cache misses of successive calls overlap.
+   * Returns the id at the initial position of {@code hash}, which may have another hash, or 0. It
+   * has no branch, so the cache misses of successive calls overlap.
    */
   public int peekId(int hash) {
-    return (int) entries[getHome(hash)];
+    return (int) entries[getInitialPosition(hash)];
   }
 
   /** Returns the position of the new entry. */
@@ -92,9 +92,9 @@ public final class HashIndex {
 
   public void removePosition(int position) {
     int gap = position;
-    // Each later entry of the cluster fills the gap unless its home position follows the gap.
+    // Each later entry of the cluster fills the gap unless its initial position follows the gap.
     for (int i = getNext(gap); entries[i] != 0; i = getNext(i)) {
-      if (getDistance(getHome(getHash(entries[i])), i) >= getDistance(gap, i)) {
+      if (getDistance(getInitialPosition(getHash(entries[i])), i) >= getDistance(gap, i)) {
         entries[gap] = entries[i];
         gap = i;
       }
@@ -130,7 +130,7 @@ public final class HashIndex {
   }
 
   private int insertEntry(long entry) {
-    int position = getHome(getHash(entry));
+    int position = getInitialPosition(getHash(entry));
     while (entries[position] != 0) {
       position = getNext(position);
     }
@@ -139,7 +139,7 @@ public final class HashIndex {
   }
 
   /** Scales the mixed hash to the capacity, which need not be a power of two. */
-  private int getHome(int hash) {
+  private int getInitialPosition(int hash) {
     return (int) ((Integer.toUnsignedLong(HashCommon.mix(hash)) * entries.length) >>> Integer.SIZE);
   }
 

@@ -76,6 +76,9 @@ final class FeedPageBuilder {
   FeedReply.Page buildPage(List<ChunkBuffer.Slice> unstoredChunks) {
     unstoredChunks.forEach(this::addEntries);
     trimEntries();
+    if (read.defersLargeEntries() && pageBytes > read.maxBytes()) {
+      deferSoleEntry();
+    }
     byte[] bytes = new byte[entries.stream().mapToInt(EncodedEntry::length).sum()];
     int offset = 0;
     for (EncodedEntry entry : entries) {
@@ -85,6 +88,16 @@ final class FeedPageBuilder {
     return read.acceptsEncodedEntries()
         ? new FeedReply.Page(List.of(), end, bytes)
         : new FeedReply.Page(EntryCursor.decodeEntries(bytes), end, null);
+  }
+
+  /** The consumer would have to keep the entry until every other shard has reached it. */
+  private void deferSoleEntry() {
+    long previousTimestamp = entries.get(0).timestamp() - 1;
+    if (previousTimestamp > read.deliveredTimestamp()) {
+      FeedPosition previous = FeedPosition.createAfter(previousTimestamp);
+      end = previous.compareTo(read.after()) > 0 ? previous : read.after();
+      entries.clear();
+    }
   }
 
   /** Returns the timestamp of the last entry of {@code chunk}. */

@@ -49,27 +49,30 @@ public final class CongestedKeys {
 
   private int countedKeyCount;
   private long keyBytes;
-  private long lastThirdLockMs;
+  private long backlogUntilMs = Long.MIN_VALUE;
 
   /**
    * Notes a transaction's third or later exclusive request. Transactions with two do not thrash.
    */
   public void recordThirdLock(Key key, boolean isQueued, boolean hasCongestedLock, long nowMs) {
-    lastThirdLockMs = nowMs;
     int index = hasCongestedLock ? 1 : 0;
     conflictRates[index] += ((isQueued ? 1 : 0) - conflictRates[index]) / CONFLICT_RATE_WINDOW;
-    if (isQueued || conflictRates[index] > MIN_CONFLICT_RATE) {
+    if (isQueued
+        || conflictRates[index] > MIN_CONFLICT_RATE
+        || (nowMs < backlogUntilMs && containsKey(key))) {
       markKey(key, hasCongestedLock, nowMs);
     }
   }
 
   /**
-   * Notes that a first lock on {@code key} met a pool with a backlog. The pool hides conflicts, so
-   * this renews the mark for as long as transactions take three locks.
+   * Notes that a first lock on {@code key}, which is marked or stalled, met a pool with a backlog.
+   * The pool hides conflicts, so any third lock then renews its key's mark. A first lock renews and
+   * confirms none, or every key that has once stalled would join the pool until its backlog ends.
    */
   public void recordBacklog(Key key, long nowMs) {
-    if (!containsKey(key) || nowMs - lastThirdLockMs < TTL_MS) {
-      markKey(key, !containsKey(key), nowMs);
+    backlogUntilMs = nowMs + TTL_MS / 2;
+    if (!containsKey(key)) {
+      markKey(key, false, nowMs);
       recordFirstLocks(List.of(key));
     }
   }

@@ -46,6 +46,7 @@ public final class PermitPool {
   private final ObjIntConsumer<PermitMessage> sender;
   private final QueuePolicy policy;
   private final PermitLimit limit;
+  private final PoolMetrics metrics;
   private final Object2ObjectLinkedOpenHashMap<TxnId, Entry> backlog =
       new Object2ObjectLinkedOpenHashMap<>();
 
@@ -61,10 +62,12 @@ public final class PermitPool {
   public PermitPool(
       FlowSettings settings,
       PermitLimit limit,
+      PoolMetrics metrics,
       int shardId,
       ObjIntConsumer<PermitMessage> sender,
       long nowMs) {
     this.limit = limit;
+    this.metrics = metrics;
     this.settings = settings;
     this.shardId = shardId;
     this.sender = sender;
@@ -140,6 +143,17 @@ public final class PermitPool {
     while (policy.refusesHead(getHeadWaitMs(nowMs), backlog.size(), nowMs)) {
       sendReply(backlog.removeFirst(), PermitMessage.Status.REFUSED);
     }
+    if (lastRequestByShard.isEmpty()) {
+      metrics.removeGauges();
+    } else {
+      metrics.publishState(
+          new PoolMetrics.State(
+              getLimit(), leasesByHolder.size(), backlog.size(), congestedKeyCount));
+    }
+  }
+
+  public void close() {
+    metrics.removeGauges();
   }
 
   /** Each shard of the pool gets a notice twice per lease, and at once when the backlog grows. */

@@ -3,6 +3,7 @@ package io.probekv.core.loss;
 import static java.util.Objects.requireNonNull;
 
 import io.probekv.core.replication.LossEpochs;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.cluster.ClusterEpoch;
 import io.probekv.protocol.cluster.ClusterMap;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -118,32 +120,61 @@ public final class LossPlanner {
   public List<Loss> listLosses() {
     return hasIndependentEpochs()
         ? List.of()
-        : map.listGroups().stream().map(this::findLoss).filter(Objects::nonNull).toList();
+        : Stream.concat(map.listGroups().stream(), streamUnknownChildren())
+            .map(this::findLoss)
+            .filter(Objects::nonNull)
+            .toList();
+  }
+
+  /**
+   * A copy that follows a split resumes without the child's slots. If the map lacks that child,
+   * this gives them a substitute on the parent's servers.
+   */
+  private Stream<ShardInfo> streamUnknownChildren() {
+    return map.epochs().stream()
+        .flatMap(epoch -> epoch.groups().stream())
+        .map(ShardInfo::endSlot)
+        .filter(slot -> slot < Key.SLOT_COUNT && map.findShard(slot).firstSlot() < slot)
+        .collect(
+            Collectors.toMap(
+                slot -> map.findShard(slot).id(), slot -> slot, Math::min, TreeMap::new))
+        .values()
+        .stream()
+        .map(
+            slot -> {
+              ShardInfo parent = map.findShard(slot);
+              return new ShardInfo(
+                  ClusterMap.FIRST_SUBSTITUTE_SHARD_ID + slot,
+                  slot,
+                  parent.endSlot(),
+                  parent.replicas(),
+                  parent.leaderHint());
+            });
   }
 
   /** Explains why groups that have lost disks are not among {@link #listLosses}. */
-  public List<String> listObstacles() {
-    List<String> obstacles = new ArrayList<>();
+  public List<String> listBlockingCauses() {
+    List<String> blockingCauses = new ArrayList<>();
     for (ShardInfo group : map.listGroups()) {
       if (!hasCopy(group, replica -> replica.activity() == Activity.DISK_LOST)
           || hasCopy(group, replica -> replica.activity() == Activity.LEADING)) {
         continue;
       }
       if (!listAwaitedServers(group).isEmpty()) {
-        obstacles.add(
+        blockingCauses.add(
             "A loss of shard %d is listed only while servers %s answer, even on empty directories."
                 .formatted(group.id(), listAwaitedServers(group)));
       } else if (isCopyChanging(group)) {
-        obstacles.add(
+        blockingCauses.add(
             "A server is still writing its copy of shard %d; list the losses again later."
                 .formatted(group.id()));
       } else if (isAwaitingParent(group, findBestCopy(group))) {
-        obstacles.add(
+        blockingCauses.add(
             "The keys of shard %d are in a shard that missed the split, which must resume first."
                 .formatted(group.id()));
       }
     }
-    return obstacles;
+    return blockingCauses;
   }
 
   /** Returns the members of {@code group} that must answer before its loss is listed. */
@@ -333,7 +364,8 @@ public final class LossPlanner {
     ClusterEpoch epoch =
         new ClusterEpoch(
             ClusterEpoch.createId((int) number, randomBits),
-            resumptions.stream().map(Resumption::group).toList());
+            resumptions.stream().map(Resumption::group).toList(),
+            map.version());
     return new ClusterRequest.StartEpoch(
         map.mergeEpochs(Stream.concat(epochs.stream(), Stream.of(epoch)).toList()), resumptions);
   }

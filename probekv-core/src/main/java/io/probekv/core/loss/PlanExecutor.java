@@ -80,7 +80,10 @@ public final class PlanExecutor {
     if (epochId == 0 || plan.map().clusterId() != getMap().clusterId()) {
       return Reply.Failure.of(ErrorCode.ERR, "the plan's map starts no epoch of this cluster");
     }
-    enterEpoch(plan.map());
+    // A plan that conflicts has lost to a concurrent one, and no server is in its epoch.
+    if (canEnterEpoch(plan.map())) {
+      enterEpoch(plan.map());
+    }
     if (getMap().getEpochId() != epochId) {
       return Reply.Failure.of(
           ErrorCode.ERR,
@@ -128,11 +131,15 @@ public final class PlanExecutor {
     }
   }
 
+  private boolean canEnterEpoch(ClusterMap map) {
+    return ClusterEpoch.includesEpoch(map.epochs(), getMap().getEpochId());
+  }
+
   private void enterEpoch(ClusterMap map) {
     if (ClusterEpoch.includesEpoch(getMap().epochs(), map.getEpochId())) {
       return;
     }
-    if (!ClusterEpoch.includesEpoch(map.epochs(), getMap().getEpochId())) {
+    if (!canEnterEpoch(map)) {
       reportConflict(map.getEpochId());
       return;
     }

@@ -20,16 +20,12 @@ final class Handover {
    */
   private static final long HOLDER_TIMEOUT_MS = 3_500;
 
-  /** How long a shutdown waits for the exclusion records that let it resume without a voter. */
-  private static final long EXCLUSION_TIMEOUT_MS = 1_400;
-
   private final Loop loop;
   private final Coordinator coordinator;
   private final ShardHost shardHost;
   private final Placement placement;
   private final ReplicaHost replicaHost;
   private final Runnable onDone;
-  private long exclusionDeadlineMs;
 
   Handover(
       Loop loop,
@@ -63,7 +59,6 @@ final class Handover {
     }
     placement.markStopping();
     replicaHost.startHandover();
-    exclusionDeadlineMs = loop.getMonotonicMs() + EXCLUSION_TIMEOUT_MS;
     pollHandover();
   }
 
@@ -74,12 +69,7 @@ final class Handover {
                 status ->
                     status.role() == ReplicaStatus.Role.LEADER
                         && status.membership().voters().size() > 1);
-    boolean awaitsExclusion =
-        loop.getMonotonicMs() < exclusionDeadlineMs && replicaHost.hasPendingExclusion();
-    boolean isDone =
-        !hasTransferableLeadership
-            && !awaitsExclusion
-            && coordinator.getOpenTransactionCount() == 0;
+    boolean isDone = !hasTransferableLeadership && coordinator.getOpenTransactionCount() == 0;
     loop.schedule(HANDOVER_POLL_MS, isDone ? onDone : this::pollHandover);
   }
 }

@@ -68,7 +68,11 @@ public final class Node {
             logStore::isDiskFull);
     clock =
         new ClusterClock(
-            loop, placement.getRouter(), context.clockStore, index -> context.getNode(index).clock);
+            loop,
+            placement.getRouter(),
+            context.clockStore,
+            context.settings.synchronizesClocks(),
+            index -> context.getNode(index).clock);
     placementClock = createHybridClock();
     coordinator =
         new Coordinator(
@@ -162,11 +166,9 @@ public final class Node {
     if (context.isBootstrapping && loop.getLoopIndex() == 0) {
       placement.skipStartup();
     }
-    if (context.isBootstrapping) {
-      clock.startInNewCluster();
-    } else {
-      clock.start(new LogSummarizer(replicaHost, shardHost, getRouter(), this::isAssignedGroup));
-    }
+    clock.start(
+        new LogSummarizer(replicaHost, shardHost, getRouter(), this::isAssignedGroup),
+        context.isBootstrapping);
     replicaHost.start();
     if (!context.isBootstrapping) {
       return;
@@ -260,6 +262,9 @@ public final class Node {
     } else if (message instanceof CoordinatorMessage toCoordinator) {
       coordinator.handleMessage(from, toCoordinator);
     } else if (message instanceof RaftMessage toReplica) {
+      if (toReplica instanceof RaftMessage.VoteRequest) {
+        clock.informCandidate(from);
+      }
       replicaHost.handleMessage(from, toReplica);
     } else if (message instanceof DetectorMessage.ToShard toShard) {
       shardHost.handleDetectorMessage(from, toShard);

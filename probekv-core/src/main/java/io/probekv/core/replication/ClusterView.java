@@ -27,17 +27,8 @@ public interface ClusterView {
     return List.of();
   }
 
-  /** Returns an empty string if the map lacks {@code serverId}. */
-  default String getZone(int serverId) {
-    return "";
-  }
-
-  default List<Integer> listServersInZone(String zone) {
-    return List.of();
-  }
-
   /** Returns whether placement knows {@code serverId} as slow or starting. */
-  default boolean isUnfitLeader(int serverId) {
+  default boolean isIneligibleLeader(int serverId) {
     return false;
   }
 

@@ -18,7 +18,7 @@ public final class PeerMonitor {
       new FailureDetector.Settings(25, 175, 10_000, 300);
 
   /** By then every fixed timeout has passed, and a peer without traffic need not be probed. */
-  private static final long MAX_SUSPECTED_SILENCE_MS = 2000;
+  private static final long MAX_SUSPECTED_GAP_MS = 2000;
 
   private static final long PROBE_INTERVAL_MS = 50;
 
@@ -28,7 +28,7 @@ public final class PeerMonitor {
     long inputAtMs;
     long nextProbeMs;
     int roundTripMs;
-    boolean wasSilent;
+    boolean wasUnresponsive;
 
     Peer(int serverId, FailureDetector detector, long inputAtMs) {
       this.serverId = serverId;
@@ -36,8 +36,8 @@ public final class PeerMonitor {
       this.inputAtMs = inputAtMs;
     }
 
-    boolean isSilent() {
-      return detector.isSuspected() && detector.getSilenceMs() < MAX_SUSPECTED_SILENCE_MS;
+    boolean isUnresponsive() {
+      return detector.isSuspected() && detector.getInputGapMs() < MAX_SUSPECTED_GAP_MS;
     }
   }
 
@@ -45,7 +45,7 @@ public final class PeerMonitor {
   private final FailureDetector.Settings settings;
   private final Int2ObjectOpenHashMap<Peer> peersById = new Int2ObjectOpenHashMap<>();
   private final List<Peer> peers = new ArrayList<>();
-  private int silentCount;
+  private int unresponsiveCount;
 
   /** The peers that have sent a message within the minimum timeout. */
   private int activeCount;
@@ -97,33 +97,33 @@ public final class PeerMonitor {
     }
   }
 
-  /** Returns whether {@code serverId} refuses connections, or {@link #isSilent}. */
+  /** Returns whether {@code serverId} refuses connections, or {@link #isUnresponsive}. */
   public boolean isSuspected(int serverId) {
-    return loop.isUnreachable(serverId) || isSilent(serverId);
+    return loop.isUnreachable(serverId) || isUnresponsive(serverId);
   }
 
   /** Returns whether {@code serverId} has sent nothing for its timeout, although it was probed. */
-  public boolean isSilent(int serverId) {
-    Peer peer = hasSilentPeers() ? peersById.get(serverId) : null;
-    return peer != null && peer.isSilent();
+  public boolean isUnresponsive(int serverId) {
+    Peer peer = hasUnresponsivePeers() ? peersById.get(serverId) : null;
+    return peer != null && peer.isUnresponsive();
   }
 
-  /** Returns false if no server {@link #isSilent}. */
-  public boolean hasSilentPeers() {
-    return silentCount > 0;
+  /** Returns false if no server {@link #isUnresponsive}. */
+  public boolean hasUnresponsivePeers() {
+    return unresponsiveCount > 0;
   }
 
   /**
    * Returns whether so many peers are silent that this server is probably the one that is cut off.
    */
   public boolean isIsolated() {
-    return silentCount > 2 * activeCount;
+    return unresponsiveCount > 2 * activeCount;
   }
 
   /** Must not be called before every server knows {@link LivenessProbe}. */
   public void tick() {
     long extensionMs = loop.getTimeoutExtensionMs();
-    silentCount = 0;
+    unresponsiveCount = 0;
     activeCount = 0;
     hasLearnedPeers = false;
     for (int i = 0; i < peers.size(); i++) {
@@ -135,16 +135,16 @@ public final class PeerMonitor {
     FailureDetector detector = peer.detector;
     boolean isDelayed = detector.needsProbe() && loop.isReceivingSlowMessage(peer.serverId);
     detector.tick(!isDelayed, 2L * peer.roundTripMs + extensionMs);
-    silentCount += peer.isSilent() ? 1 : 0;
-    activeCount += detector.getSilenceMs() < settings.minTimeoutMs() ? 1 : 0;
+    unresponsiveCount += peer.isUnresponsive() ? 1 : 0;
+    activeCount += detector.getInputGapMs() < settings.minTimeoutMs() ? 1 : 0;
     hasLearnedPeers |= detector.getTimeoutMs() != FailureDetector.NO_TIMEOUT;
-    boolean wasSilent = peer.wasSilent;
-    peer.wasSilent = peer.isSilent();
-    if (peer.isSilent() && !wasSilent) {
+    boolean wasUnresponsive = peer.wasUnresponsive;
+    peer.wasUnresponsive = peer.isUnresponsive();
+    if (peer.isUnresponsive() && !wasUnresponsive) {
       loop.getMeters().counter("probekv.peer.suspicions").increment();
     }
     if (detector.needsProbe()
-        && detector.getSilenceMs() < MAX_SUSPECTED_SILENCE_MS
+        && detector.getInputGapMs() < MAX_SUSPECTED_GAP_MS
         && loop.getMonotonicMs() >= peer.nextProbeMs) {
       peer.nextProbeMs = loop.getMonotonicMs() + PROBE_INTERVAL_MS;
       loop.send(peer.serverId, new LivenessProbe(loop.getLoopIndex(), false));

@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * while it leads.
  */
 public final class Shard implements StateMachine {
-
   private static final long MIN_BACKLOG_BYTES = 1 << 20;
 
   /** Paces the checkpoints that only move the values of named snapshots. */
@@ -326,7 +325,7 @@ public final class Shard implements StateMachine {
 
   /** Bounds the feed to {@code maxBytes}, and the retained snapshots to half of that. */
   void trimHistory(long maxBytes) {
-    if (state.getData().getRetainedSnapshots().trimSnapshots(maxBytes / 2)) {
+    if (state.getData().getReplacedValues().trimScans(maxBytes / 2)) {
       requestCheckpoint();
     }
     if (state
@@ -407,12 +406,14 @@ public final class Shard implements StateMachine {
       leader.tick();
     }
     if (state.getData().needsCheckpoint()
-        || (state.hasSnapshotWork() && snapshotWorkInterval.tryStart(tickTimeMs))) {
+        || (state.getCollector().hasSnapshotWork() && snapshotWorkInterval.tryStart(tickTimeMs))) {
       requestCheckpoint();
     }
     if (!isBacklogged()) {
-      state.sweepExpiredKeys(
-          environment.clockHistory.getTimestamp(SWEEP_AGE_SECONDS), this::requestCheckpoint);
+      state
+          .getCollector()
+          .sweepExpiredKeys(
+              environment.clockHistory.getTimestamp(SWEEP_AGE_SECONDS), this::requestCheckpoint);
     }
   }
 }

@@ -74,13 +74,13 @@ final class SnapshotSpaceMonitor {
 
   private void dropOldestSnapshot(List<SnapshotLayers> replicas, String reason) {
     replicas.stream()
-        .flatMap(layers -> layers.listKeptLayers().stream())
+        .flatMap(layers -> layers.listNamedLayers().stream())
         .mapToLong(Layer::timestamp)
         .min()
         .ifPresent(
             timestamp -> {
               reasonsByTimestamp.put(timestamp, reason);
-              replicas.forEach(layers -> layers.dropLayer(timestamp));
+              replicas.forEach(layers -> layers.dropNamedLayer(timestamp));
             });
   }
 
@@ -91,7 +91,7 @@ final class SnapshotSpaceMonitor {
           .getCatalog()
           .streamEntries(SnapshotCatalog.Phase.PUBLISHED)
           .map(SnapshotCatalog.Entry::timestamp)
-          .filter(timestamp -> layers.findKeptLayer(timestamp) == null)
+          .filter(timestamp -> layers.findNamedLayer(timestamp) == null)
           .forEach(lostTimestamps::add);
     }
     reasonsByTimestamp.keySet().retainAll(lostTimestamps);

@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
  * The values that one replica had at {@code timestamp}, and replaced before the next snapshot.
  *
  * @param partition the store's partition that has them. Each replica chooses its own.
+ * @param isNamed false for a layer of scans, which may be wrong for their private keys
  * @param isDropped whether no snapshot has {@code timestamp} any more. It then gets no new values.
  * @param cutoff the one in force at {@code timestamp}, or null while that is the latest
  */
 public record Layer(
     int partition,
     @Fixed long timestamp,
+    boolean isNamed,
     boolean isDropped,
     @Nullable ExpiryCutoff cutoff,
     long storedBytes) {
@@ -31,14 +33,14 @@ public record Layer(
   }
 
   Layer markDropped() {
-    return new Layer(partition, timestamp, true, cutoff, storedBytes);
+    return new Layer(partition, timestamp, isNamed, true, cutoff, storedBytes);
   }
 
   Layer withCutoff(ExpiryCutoff newCutoff) {
-    return new Layer(partition, timestamp, isDropped, newCutoff, storedBytes);
+    return new Layer(partition, timestamp, isNamed, isDropped, newCutoff, storedBytes);
   }
 
   Layer withStoredBytes(long byteCount) {
-    return new Layer(partition, timestamp, isDropped, cutoff, byteCount);
+    return new Layer(partition, timestamp, isNamed, isDropped, cutoff, byteCount);
   }
 }

@@ -15,14 +15,29 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One replica's catalog of named snapshots, and its {@link Layer}s. */
+/** One replica's catalog of named snapshots, and the {@link Layer}s of those and of scans. */
 public final class SnapshotLayers {
+  /** A replica without a free partition stops applying its log, so the leader leaves a reserve. */
+  public static final int MIN_FREE_PARTITIONS = 4;
+
+  /** Leaves partitions for some named snapshots, each of which would otherwise drop a scan. */
+  private static final int MIN_FREE_PARTITIONS_FOR_SCAN = 3 * MIN_FREE_PARTITIONS;
+
+  private static final int PARTITION_COUNT =
+      StoreKeys.ALL_PARTITION_COUNT - StoreKeys.FIRST_LAYER_PARTITION;
+
   private static final Codec<State> CODEC = Codec.of(State.class);
 
-  private record State(SnapshotCatalog catalog, List<Layer> layers) {}
+  private record State(SnapshotCatalog catalog, List<Layer> layers) {
+    /** Release 1.1.0 must receive no other state. */
+    boolean isInitial() {
+      return catalog.version() == 0 && layers.isEmpty();
+    }
+  }
 
   /** The store's writer sets the results, and may repeat that while the disk is full. */
   private static final class Checkpoint {
@@ -84,13 +99,17 @@ public final class SnapshotLayers {
     return catalog;
   }
 
-  /** Lists the layers that are not dropped, oldest first. */
-  public List<Layer> listKeptLayers() {
-    return layers.stream().filter(layer -> !layer.isDropped()).toList();
+  /** Lists the layers of named snapshots that are not dropped, oldest first. */
+  public List<Layer> listNamedLayers() {
+    return streamKeptLayers().filter(Layer::isNamed).toList();
   }
 
-  public @Nullable Layer findKeptLayer(long timestamp) {
-    return listKeptLayers().stream()
+  private Stream<Layer> streamKeptLayers() {
+    return layers.stream().filter(layer -> !layer.isDropped());
+  }
+
+  public @Nullable Layer findNamedLayer(long timestamp) {
+    return listNamedLayers().stream()
         .filter(layer -> layer.timestamp() == timestamp)
         .findAny()
         .orElse(null);
@@ -109,12 +128,53 @@ public final class SnapshotLayers {
   }
 
   public int countFreePartitions() {
-    return StoreKeys.ALL_PARTITION_COUNT - StoreKeys.FIRST_LAYER_PARTITION - layers.size();
+    return PARTITION_COUNT - layers.size();
   }
 
-  /** Returns the size of the layers that a snapshot reads. */
+  /** Returns whether too few partitions would be free even without the dropped layers. */
+  public boolean lacksReserve() {
+    return PARTITION_COUNT - streamKeptLayers().count() < MIN_FREE_PARTITIONS;
+  }
+
+  /** Returns the size of the named layers that a named snapshot reads. */
   public long sumStoredBytes() {
-    return layers.stream().dropWhile(Layer::isDropped).mapToLong(Layer::storedBytes).sum();
+    return layers.stream()
+        .filter(Layer::isNamed)
+        .dropWhile(Layer::isDropped)
+        .mapToLong(Layer::storedBytes)
+        .sum();
+  }
+
+  public long sumScanBytes() {
+    return streamKeptLayers().filter(layer -> !layer.isNamed()).mapToLong(Layer::storedBytes).sum();
+  }
+
+  /**
+   * Returns whether a scan's layer at the past {@code timestamp} now has what later writes replace.
+   * Every commit at or before {@code timestamp} must be applied.
+   */
+  public boolean tryAddScanLayer(long timestamp) {
+    for (Layer layer : layers) {
+      if (layer.timestamp() == timestamp && !layer.isDropped()) {
+        return !layer.isNamed();
+      }
+    }
+    // A key in a later dropped layer may have a lower stamp by now. The new layer would then get
+    // its newer value, and hide the dropped layer's from earlier snapshots.
+    if (countFreePartitions() < MIN_FREE_PARTITIONS_FOR_SCAN
+        || layers.stream().anyMatch(layer -> layer.isDropped() && layer.timestamp() >= timestamp)) {
+      return false;
+    }
+    addLayer(timestamp, false);
+    return true;
+  }
+
+  /** Drops each layer of scans whose timestamp fails {@code isUsed}. */
+  public void retainScanLayers(LongPredicate isUsed) {
+    streamKeptLayers()
+        .filter(layer -> !layer.isNamed() && !isUsed.test(layer.timestamp()))
+        .toList()
+        .forEach(this::dropLayer);
   }
 
   /** Precedes the application of anything at {@code timestamp}. */
@@ -142,26 +202,38 @@ public final class SnapshotLayers {
     catalog = newCatalog;
     hasUnstoredState = true;
     List<Long> timestamps = catalog.listKeptTimestamps();
-    for (Layer layer : listKeptLayers()) {
+    for (Layer layer : listNamedLayers()) {
       if (!timestamps.contains(layer.timestamp())) {
-        dropLayer(layer.timestamp());
+        dropLayer(layer);
       }
     }
     for (long timestamp : timestamps) {
       if (timestamp >= maxTimestamp
-          && findKeptLayer(timestamp) == null
+          && findNamedLayer(timestamp) == null
           && countFreePartitions() > 0) {
-        long freeMask = ~computeMask(layers.stream()) & -1L << StoreKeys.FIRST_LAYER_PARTITION;
-        layers.add(new Layer(Long.numberOfTrailingZeros(freeMask), timestamp, false, null, 0));
+        addLayer(timestamp, true);
       }
     }
+  }
+
+  private void addLayer(long timestamp, boolean isNamed) {
+    long freeMask = ~computeMask(layers.stream()) & -1L << StoreKeys.FIRST_LAYER_PARTITION;
+    layers.add(new Layer(Long.numberOfTrailingZeros(freeMask), timestamp, isNamed, false, null, 0));
     layers.sort(Comparator.comparingLong(Layer::timestamp));
+    hasUnstoredState = true;
     updateTimestamps();
   }
 
-  /** Discards the snapshots at {@code timestamp} on this replica. */
-  public void dropLayer(long timestamp) {
-    layers.replaceAll(layer -> layer.timestamp() == timestamp ? layer.markDropped() : layer);
+  /** Discards the named snapshots at {@code timestamp} on this replica. */
+  public void dropNamedLayer(long timestamp) {
+    Layer layer = findNamedLayer(timestamp);
+    if (layer != null) {
+      dropLayer(layer);
+    }
+  }
+
+  private void dropLayer(Layer dropped) {
+    layers.set(layers.indexOf(dropped), dropped.markDropped());
     layers.removeIf(layer -> layer.isDropped() && layer.timestamp() >= maxTimestamp);
     hasUnstoredState = true;
     updateTimestamps();
@@ -169,12 +241,17 @@ public final class SnapshotLayers {
 
   /** Returns whether the replica has applied anything after some snapshot. */
   public boolean isRecording() {
-    return passedTimestamp != StoredValues.NO_STAMP;
+    return getMaxStamp() != StoredValues.NO_STAMP;
   }
 
   /** Returns whether the replica has passed a snapshot that has the writes at {@code timestamp}. */
   public boolean isLate(long timestamp) {
-    return timestamp <= passedTimestamp;
+    return timestamp <= getMaxStamp();
+  }
+
+  /** A dropped snapshot counts while it is the default stamp, which must precede its writes. */
+  private long getMaxStamp() {
+    return Math.max(passedTimestamp, changes.getDefaultStamp());
   }
 
   /**
@@ -202,7 +279,11 @@ public final class SnapshotLayers {
         layer -> layer.withStoredBytes((long) ((1 - childShare) * layer.storedBytes())));
     forkedLayers.put(splitSlot, childLayers);
     State state = new State(catalog, childLayers);
-    return writer -> writeState(writer, childShardId, state);
+    return writer -> {
+      if (!state.isInitial()) {
+        writeState(writer, childShardId, state);
+      }
+    };
   }
 
   /** Returns whether a checkpoint would store a change of the catalog, or free a layer. */
@@ -228,7 +309,8 @@ public final class SnapshotLayers {
     NavigableMap<Integer, List<Layer>> layersBySlot = forkedLayers;
     changes = new KeyChanges(passedTimestamp);
     forkedLayers = new TreeMap<>();
-    if (catalog.version() == 0) {
+    // A layer is removed only by a checkpoint, or before any write has passed it.
+    if (layers.isEmpty() && !hasUnstoredState) {
       return keyBatch;
     }
     layersBySlot.put(0, List.copyOf(layers));
@@ -241,7 +323,7 @@ public final class SnapshotLayers {
     checkpoint = started;
     List<Layer> remaining =
         layers.stream().filter(layer -> !hasPartition(started.deletedMask, layer)).toList();
-    State state = hasUnstoredState || !layers.isEmpty() ? new State(catalog, remaining) : null;
+    State state = new State(catalog, remaining);
     long previousMask = storedMask;
     storedMask = computeMask(remaining.stream());
     hasUnstoredState = false;
@@ -270,11 +352,10 @@ public final class SnapshotLayers {
                   store,
                   slot -> writers.size() == 1 ? ownWriter : writers.floorEntry(slot).getValue())));
       for (long mask = started.deletedMask; mask != 0; mask &= mask - 1) {
-        writer.deleteRange(StoreKeys.getPartitionRange(range, Long.numberOfTrailingZeros(mask)));
+        rawStore.deleteIfPresent(
+            writer, StoreKeys.getPartitionRange(range, Long.numberOfTrailingZeros(mask)));
       }
-      if (state != null) {
-        writeState(writer, shardId, state);
-      }
+      writeState(writer, shardId, state);
     };
   }
 
@@ -321,7 +402,7 @@ public final class SnapshotLayers {
     }
     long mask = computeMask(layers.stream().dropWhile(Layer::isDropped).filter(Layer::isDropped));
     for (PartitionTable.Partition partition : expired) {
-      for (Layer layer : listKeptLayers()) {
+      for (Layer layer : streamKeptLayers().toList()) {
         if (layer.timestamp() > partition.minStamp()
             && layer.precedesExpiry(partition.maxExpiry())) {
           mask |= 1L << partition.index();
@@ -334,7 +415,7 @@ public final class SnapshotLayers {
   private void updateTimestamps() {
     passedTimestamp = StoredValues.NO_STAMP;
     nextTimestamp = Long.MAX_VALUE;
-    for (Layer layer : listKeptLayers()) {
+    for (Layer layer : streamKeptLayers().toList()) {
       if (layer.timestamp() < maxTimestamp) {
         passedTimestamp = layer.timestamp();
       } else {
@@ -352,9 +433,7 @@ public final class SnapshotLayers {
   }
 
   private static void writeState(StoreWriter writer, int targetShardId, State state) {
-    if (state.catalog().version() != 0) {
-      writer.put(encodeStateKey(targetShardId), CODEC.encode(state));
-    }
+    writer.put(encodeStateKey(targetShardId), CODEC.encode(state));
   }
 
   private static byte[] encodeStateKey(int targetShardId) {

@@ -59,6 +59,21 @@ public interface Store {
 
   StoreView openView();
 
+  /**
+   * Deletes {@code range} with {@code writer}, unless the store has no key in it and so needs no
+   * range tombstone. The batch must not have written to {@code range}.
+   */
+  default void deleteIfPresent(StoreWriter writer, KeyRange range) {
+    try (StoreView view = openView()) {
+      view.scan(
+          range,
+          (key, value) -> {
+            writer.deleteRange(range);
+            return false;
+          });
+    }
+  }
+
   /** Returns a recent reading of the free space on the store's disk. */
   default long getFreeDiskBytes() {
     return Long.MAX_VALUE;

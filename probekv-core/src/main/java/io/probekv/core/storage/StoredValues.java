@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The stored form of a value: a flag byte, an expiry time in shard time if the flag's lowest bit is
  * set, then the user's bytes. The next six bits are the code of the value's kind.
  *
- * <p>In the store, the highest bit says that a <em>stamp</em> follows: the timestamp of a named
- * snapshot that precedes the value's write. Readers remove it before they decode the value.
+ * <p>In the store, the highest bit says that a <em>stamp</em> follows: the timestamp of a snapshot
+ * that precedes the value's write. Readers remove it before they decode the value.
  */
 public final class StoredValues {
   /** The expiry time of a value that never expires. */

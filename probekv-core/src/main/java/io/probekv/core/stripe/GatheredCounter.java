@@ -12,8 +12,12 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** A striped counter whose base key and stripes a transaction has all locked and read. */
-public record GatheredCounter(long value, List<StripeValue> stripes) {
+/**
+ * A striped counter whose base key and stripes a transaction has all locked and read.
+ *
+ * @param problem why {@code value} must not be used, or null; see {@link UncertainCounters}
+ */
+public record GatheredCounter(long value, List<StripeValue> stripes, @Nullable String problem) {
   /**
    * Appends the writes that give the counter the effect of {@code write}, which must not violate a
    * condition. An integer goes to the base key and keeps the stripes; anything else closes them.
@@ -43,6 +47,11 @@ public record GatheredCounter(long value, List<StripeValue> stripes) {
             ? StripedCounter.of(number.getAsLong(), emptiedStripes).toWrite(write.key())
             : result);
     writes.addAll(stripeWrites);
+  }
+
+  /** Returns the {@code problem} if {@code operation} depends on the value, or else null. */
+  public @Nullable String findProblem(Operation operation) {
+    return operation instanceof Condition || operation instanceof Write.Add ? problem : null;
   }
 
   /** Returns why {@code operation} fails on this counter, or null. */

@@ -3,6 +3,7 @@ package io.probekv.core.stripe;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.stripe.StripeValue;
 import io.probekv.protocol.stripe.StripedCounter;
 import io.probekv.protocol.stripe.StripedKey;
@@ -54,7 +55,7 @@ public final class StripeGather {
    *
    * @param stripeValues the values of {@link #getStripeKeys}
    */
-  public Map<Key, GatheredCounter> sumStripes(byte[][] stripeValues) {
+  public Map<Key, GatheredCounter> sumStripes(byte[][] stripeValues, ClusterMap map) {
     Map<Key, GatheredCounter> gathered = new LinkedHashMap<>();
     int position = 0;
     for (Map.Entry<Key, StripedCounter> entry : countersByKey.entrySet()) {
@@ -63,7 +64,11 @@ public final class StripeGather {
         stripes.add(entry.getValue().decodeStripe(i + 1, stripeValues[position++]));
       }
       gathered.put(
-          entry.getKey(), new GatheredCounter(entry.getValue().computeValue(stripes), stripes));
+          entry.getKey(),
+          new GatheredCounter(
+              entry.getValue().computeValue(stripes),
+              stripes,
+              UncertainCounters.findProblem(map, entry.getKey(), entry.getValue(), stripes)));
     }
     for (int i = 0; i < kinds.length; i++) {
       if (ValueKind.decodeKind(kinds, i) == ValueKind.STRIPED) {

@@ -9,6 +9,7 @@ import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.LogSummary;
 import io.probekv.protocol.peer.PlacementMessage.ClockReading;
 import io.probekv.protocol.peer.StartupReport;
+import io.probekv.protocol.peer.TimeValidity;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -38,9 +39,9 @@ final class StartupPollTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void serverOfThePreviousReleaseCountsUnlessItIsWaiting(boolean isWaiting) {
-    poll.addReading(999, new ClockReading(1, false, true, 7, isWaiting, null));
+    poll.addReading(999, new ClockReading(1, false, true, 7, isWaiting, null, null));
 
-    poll.startRound(MAP, PEER_IDS, LOGS);
+    poll.startRound(MAP, PEER_IDS, LOGS, Generation.FIRST);
 
     assertThat(poll.isCovered()).isEqualTo(!isWaiting);
     assertThat(poll.getMinTimeMicros()).isEqualTo(7);
@@ -50,27 +51,39 @@ final class StartupPollTest {
   @Test
   void reportExpires() {
     addReport(999, List.of(999));
-    poll.startRound(MAP, PEER_IDS, LOGS);
+    poll.startRound(MAP, PEER_IDS, LOGS, Generation.FIRST);
     assertThat(poll.isCovered()).isTrue();
 
     nowMs += 1001;
-    poll.startRound(MAP, PEER_IDS, LOGS);
+    poll.startRound(MAP, PEER_IDS, LOGS, Generation.FIRST);
 
     assertThat(poll.isCovered()).isFalse();
     assertThat(poll.getAwaitedIds()).containsExactly(998, 999);
   }
 
   @Test
+  void reportOfAnEarlierGenerationDoesNotCount() {
+    addReport(999, List.of(999));
+
+    poll.startRound(MAP, PEER_IDS, LOGS, Generation.FIRST + 1);
+
+    assertThat(poll.isCovered()).isFalse();
+  }
+
+  @Test
   void collectorsOfAPeerAreAskedAlthoughAllLowerIdsAreSilent() {
     addReport(999, List.of(500, 501, 502));
 
-    Set<Integer> targetIds = poll.startRound(MAP, PEER_IDS, LOGS);
+    Set<Integer> targetIds = poll.startRound(MAP, PEER_IDS, LOGS, Generation.FIRST);
 
     assertThat(targetIds).contains(500, 501, 502).hasSizeLessThanOrEqualTo(8);
   }
 
   private void addReport(int serverId, List<Integer> collectorIds) {
     StartupReport report = new StartupReport(LOGS, collectorIds, List.of());
-    poll.addReading(serverId, new ClockReading(1, false, true, 0, true, report));
+    poll.addReading(
+        serverId,
+        new ClockReading(
+            1, false, true, 0, true, report, new TimeValidity(Generation.FIRST, 0, 0, 0)));
   }
 }

@@ -42,6 +42,26 @@ class CongestedKeysTest {
     assertThat(keys.getCountedKeyCount()).isBetween(wallets.size(), 2 * wallets.size());
   }
 
+  @Test
+  void backlogKeepsOnlyTheKeysOfThirdLocksMarked() {
+    wallets.forEach(key -> keys.recordThirdLock(key, true, true, 0));
+    createKeys("warm-up:", 500).forEach(key -> keys.recordThirdLock(key, false, true, 0));
+    List<Key> stalledMerchants = createKeys("merchant:", 100);
+
+    for (long nowMs = 0; nowMs < CongestedKeys.TTL_MS; nowMs += 1000) {
+      for (Key key : stalledMerchants) {
+        keys.recordBacklog(key, nowMs);
+      }
+      for (Key key : wallets) {
+        keys.recordThirdLock(key, false, true, nowMs);
+      }
+    }
+    keys.removeExpiredKeys(CongestedKeys.TTL_MS);
+
+    assertThat(wallets).allMatch(keys::containsKey);
+    assertThat(stalledMerchants).noneMatch(keys::containsKey);
+  }
+
   private static List<Key> createKeys(String prefix, int count) {
     return IntStream.range(0, count).mapToObj(index -> Key.of(prefix + index)).toList();
   }

@@ -48,7 +48,7 @@ public record IdempotentRequest(
             ? IdempotencyRecord.NO_DIGEST
             : digester.computeDigest(execute.operations()),
         execute.requestDigest(),
-        execute.isDigestDecisive(),
+        execute.isDigestDecisive() || execute.result() != null,
         execute.result());
   }
 
@@ -63,7 +63,8 @@ public record IdempotentRequest(
         IdempotencyRecord.ResultType.CONDITION_FAILED, message.getBytes(StandardCharsets.UTF_8));
   }
 
-  private IdempotencyRecord createRecord(IdempotencyRecord.ResultType type, byte[] payload) {
+  /** Returns the record of an outcome of {@code type}, with this request's digests. */
+  public IdempotencyRecord createRecord(IdempotencyRecord.ResultType type, byte[] payload) {
     if (operationDigest.length == 0 || requestDigest.length == 0) {
       return new IdempotencyRecord(
           operationDigest.length == 0 ? requestDigest : operationDigest, type, payload);
@@ -73,6 +74,13 @@ public record IdempotentRequest(
         operationDigest,
         type,
         ByteBuffer.allocate(payload.length + suffix.length).put(payload).put(suffix).array());
+  }
+
+  /** Returns the decline that {@code record} holds, or null for a commit. */
+  public static Reply.@Nullable Failure findDecline(IdempotencyRecord record) {
+    return record.type() == IdempotencyRecord.ResultType.CONDITION_FAILED
+        ? Reply.Failure.of(ErrorCode.CONDITION_FAILED, record.getPayloadText())
+        : null;
   }
 
   /**
@@ -102,8 +110,9 @@ public record IdempotentRequest(
     } catch (RequestException e) {
       return Reply.Failure.of(e.getCode(), e.getMessage());
     }
-    if (record.type() == IdempotencyRecord.ResultType.CONDITION_FAILED) {
-      return Reply.Failure.of(ErrorCode.CONDITION_FAILED, record.getPayloadText());
+    Reply.Failure decline = findDecline(record);
+    if (decline != null) {
+      return decline;
     }
     byte[] stored = record.type() == IdempotencyRecord.ResultType.NONE ? null : record.payload();
     return Arrays.equals(stored, result)
@@ -127,9 +136,8 @@ public record IdempotentRequest(
     byte[] payload = record.payload();
     byte[] suffix = Arrays.copyOfRange(payload, findSuffixOffset(record), payload.length);
     return suffix.length > 0
-        ? Arrays.equals(suffix, encodeSuffix())
-            && (hasSameOperations || isDigestDecisive || result != null)
-        : Arrays.equals(record.digest(), requestDigest)
+        ? Arrays.equals(suffix, encodeSuffix()) && (hasSameOperations || isDigestDecisive)
+        : (isDigestDecisive && Arrays.equals(record.digest(), requestDigest))
             || (hasSameOperations && operationDigest.length > 0);
   }
 

@@ -25,7 +25,7 @@ public sealed interface InspectReply extends Reply {
    * @param mapVersion the oldest map version of its loops
    * @param isCutOffFromPlacement whether no placement leader answers its reports
    * @param startupWait why it cannot lead at full speed since its start, or the empty string
-   * @param busyPercent the mean utilization of its loops in the last second
+   * @param busyPercent the recent mean utilization of its loops, or of its CPUs if that is higher
    */
   @Tag(64)
   record Status(

@@ -49,90 +49,6 @@ public record TxnOptions(
     this(readOnly, age, lockTimeoutMs, label, false, false);
   }
 
-  /**
-   * Returns the options of a transaction that continues this call after {@code elapsedMs}, and
-   * reads only committed values.
-   */
-  public TxnOptions createFollowUp(long inheritedAge, long elapsedMs) {
-    int remainingMs = timeoutMs == 0 ? 0 : (int) Math.max(1, timeoutMs - elapsedMs);
-    return new TxnOptions(
-        readOnly,
-        inheritedAge,
-        lockTimeoutMs,
-        label,
-        idempotent,
-        false,
-        remainingMs,
-        expiryTimestamp,
-        traceId,
-        snapshot,
-        reportsTimestamp);
-  }
-
-  public TxnOptions withoutUncommittedReads() {
-    return new TxnOptions(
-        readOnly,
-        age,
-        lockTimeoutMs,
-        label,
-        idempotent,
-        false,
-        timeoutMs,
-        expiryTimestamp,
-        traceId,
-        snapshot,
-        reportsTimestamp);
-  }
-
-  public TxnOptions withExpiry(long timestamp) {
-    return new TxnOptions(
-        readOnly,
-        age,
-        lockTimeoutMs,
-        label,
-        idempotent,
-        readsUncommitted,
-        timeoutMs,
-        timestamp,
-        traceId,
-        snapshot,
-        reportsTimestamp);
-  }
-
-  public TxnOptions withTraceId(String id) {
-    return id.equals(traceId)
-        ? this
-        : new TxnOptions(
-            readOnly,
-            age,
-            lockTimeoutMs,
-            label,
-            idempotent,
-            readsUncommitted,
-            timeoutMs,
-            expiryTimestamp,
-            id,
-            snapshot,
-            reportsTimestamp);
-  }
-
-  public TxnOptions withSnapshot(@Nullable SnapshotReference named) {
-    return named == null && snapshot == null
-        ? this
-        : new TxnOptions(
-            readOnly,
-            age,
-            lockTimeoutMs,
-            label,
-            idempotent,
-            readsUncommitted,
-            timeoutMs,
-            expiryTimestamp,
-            traceId,
-            named,
-            reportsTimestamp);
-  }
-
   /** Creates the options of an attempt that reads no named snapshot, and reports no timestamp. */
   public TxnOptions(
       boolean readOnly,
@@ -177,9 +93,7 @@ public record TxnOptions(
         readsUncommitted,
         timeoutMs,
         expiryTimestamp,
-        "",
-        null,
-        false);
+        "");
   }
 
   /** Creates the options of an attempt without an expiry. */
@@ -206,23 +120,62 @@ public record TxnOptions(
   }
 
   /**
+   * Returns the options of a transaction that continues this call after {@code elapsedMs}, and
+   * reads only committed values.
+   */
+  public TxnOptions createFollowUp(long inheritedAge, long elapsedMs) {
+    int remainingMs = timeoutMs == 0 ? 0 : (int) Math.max(1, timeoutMs - elapsedMs);
+    return copyWith(inheritedAge, false, remainingMs, expiryTimestamp, traceId, snapshot);
+  }
+
+  public TxnOptions withoutUncommittedReads() {
+    return copyWith(age, false, timeoutMs, expiryTimestamp, traceId, snapshot);
+  }
+
+  public TxnOptions withExpiry(long timestamp) {
+    return copyWith(age, readsUncommitted, timeoutMs, timestamp, traceId, snapshot);
+  }
+
+  public TxnOptions withTraceId(String id) {
+    return id.equals(traceId)
+        ? this
+        : copyWith(age, readsUncommitted, timeoutMs, expiryTimestamp, id, snapshot);
+  }
+
+  public TxnOptions withSnapshot(@Nullable SnapshotReference named) {
+    return named == null && snapshot == null
+        ? this
+        : copyWith(age, readsUncommitted, timeoutMs, expiryTimestamp, traceId, named);
+  }
+
+  /**
    * Returns these options with a deadline that is at most {@code maxMs}, and at least 1 ms, away.
    */
   public TxnOptions limitTimeout(long maxMs) {
     long limitMs = Math.max(1, Math.min(maxMs, timeoutMs == 0 ? Integer.MAX_VALUE : timeoutMs));
     return timeoutMs < 0
         ? this
-        : new TxnOptions(
-            readOnly,
-            age,
-            lockTimeoutMs,
-            label,
-            idempotent,
-            readsUncommitted,
-            (int) limitMs,
-            expiryTimestamp,
-            traceId,
-            snapshot,
-            reportsTimestamp);
+        : copyWith(age, readsUncommitted, (int) limitMs, expiryTimestamp, traceId, snapshot);
+  }
+
+  private TxnOptions copyWith(
+      long newAge,
+      boolean newReadsUncommitted,
+      int newTimeoutMs,
+      long newExpiryTimestamp,
+      String newTraceId,
+      @Nullable SnapshotReference newSnapshot) {
+    return new TxnOptions(
+        readOnly,
+        newAge,
+        lockTimeoutMs,
+        label,
+        idempotent,
+        newReadsUncommitted,
+        newTimeoutMs,
+        newExpiryTimestamp,
+        newTraceId,
+        newSnapshot,
+        reportsTimestamp);
   }
 }

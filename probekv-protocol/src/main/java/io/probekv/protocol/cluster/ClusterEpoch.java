@@ -11,8 +11,9 @@ import java.util.List;
  * @param id the epoch's number in the high 16 bits, and 48 random bits
  * @param groups the resumed groups, in the epoch's first term. Any log from an earlier term whose
  *     first slot is in their ranges is lost.
+ * @param mapVersion the newest version of the servers' maps when the loss was accepted
  */
-public record ClusterEpoch(@Fixed long id, List<ShardInfo> groups) {
+public record ClusterEpoch(@Fixed long id, List<ShardInfo> groups, long mapVersion) {
   /** The terms of one epoch. A resumed group continues in the first of them. */
   public static final long TERM_COUNT = 1_000_000;
 
@@ -46,7 +47,7 @@ public record ClusterEpoch(@Fixed long id, List<ShardInfo> groups) {
     return getNumber(id) * TERM_COUNT;
   }
 
-  boolean hasResumed(int groupId, int firstSlot) {
+  public boolean hasResumed(int groupId, int firstSlot) {
     return groups.stream()
         .anyMatch(
             group ->

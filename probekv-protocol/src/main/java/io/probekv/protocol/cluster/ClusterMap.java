@@ -34,6 +34,9 @@ public record ClusterMap(
   public static final int MAX_SERVERS = 4096;
   public static final int MAX_SHARDS = 16_384;
 
+  /** A shard that replaces a lost child of unknown id has this id plus its first slot. */
+  public static final int FIRST_SUBSTITUTE_SHARD_ID = 1_000_000_000;
+
   public ClusterMap(
       long clusterId,
       long version,

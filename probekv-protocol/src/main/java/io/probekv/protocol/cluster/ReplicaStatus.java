@@ -30,14 +30,6 @@ public record ReplicaStatus(
   /** The server ids follow it in the {@code waitReason} of a replica that serves no request. */
   public static final String CLOCK_WAIT_REASON = "waiting for the cluster's time from servers ";
 
-  /** The holder's id follows it in the {@code waitReason} of a replica that joins no quorum. */
-  public static final String REVOCATION_WAIT_REASON =
-      "waiting to revoke an exclusion record at server ";
-
-  public boolean isWaitingForRevocation() {
-    return waitReason.contains(REVOCATION_WAIT_REASON);
-  }
-
   public boolean isWaitingForClock() {
     return waitReason.contains(CLOCK_WAIT_REASON);
   }

@@ -59,6 +59,9 @@ public sealed interface ShardRequest
   /**
    * Commits those of {@code writes} that are in the shard's slots, without locks. They are puts and
    * deletes of distinct keys, which the write mode of {@code ownerId} must cover.
+   *
+   * <p>Their TTLs count from the shard's first load with a TTL since it last accepted writes. So a
+   * key has one expiry time, however often, how late and by which owner it is loaded.
    */
   @Tag(2)
   record Load(@Fixed long ownerId, WriteList writes) implements ShardRequest {

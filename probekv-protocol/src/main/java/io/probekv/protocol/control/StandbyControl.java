@@ -46,8 +46,17 @@ public record StandbyControl(
     PROMOTE_WITHOUT_FENCE
   }
 
-  /** The operator's part. {@code source} lists addresses of the primary. */
-  public record Settings(String source, Goal goal) {}
+  /**
+   * The operator's part.
+   *
+   * @param source lists addresses of the primary
+   * @param proposedSource replaces {@code source} once the primary has answered there; or is empty
+   */
+  public record Settings(String source, Goal goal, String proposedSource) {
+    public Settings(String source, Goal goal) {
+      this(source, goal, "");
+    }
+  }
 
   /**
    * What is fixed at the start.

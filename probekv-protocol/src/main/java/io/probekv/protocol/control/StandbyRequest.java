@@ -12,7 +12,7 @@ public sealed interface StandbyRequest extends ShardRequest {
 
   /**
    * To the first shard: starts the standby {@code standbyId}, or changes its settings. An empty
-   * source keeps the current one.
+   * source keeps the current one. Once the standby has a plan, another source is only proposed.
    */
   @Tag(16)
   record Configure(@Fixed long standbyId, StandbyControl.Settings settings)

@@ -1,6 +1,7 @@
 package io.probekv.protocol.control;
 
 import io.probekv.protocol.Key;
+import io.probekv.protocol.KeyView;
 import io.probekv.protocol.wire.Fixed;
 
 /**
@@ -9,7 +10,7 @@ import io.probekv.protocol.wire.Fixed;
  *
  * @param ownerId the restore or standby that set it. An owner that has set {@link Kind#READ_WRITE}
  *     can set no other kind, so its delayed requests have no effect.
- * @param prefix the mode applies to the keys that start with it
+ * @param prefix the mode applies to the keys that start with it; see {@link #coversKey}
  * @param detail the owner's own description
  */
 public record WriteMode(Kind kind, @Fixed long ownerId, Key prefix, String detail) {
@@ -25,6 +26,9 @@ public record WriteMode(Kind kind, @Fixed long ownerId, Key prefix, String detai
   public static final WriteMode INITIAL = of(Kind.READ_WRITE, 0);
   public static final int MAX_DETAIL_LENGTH = 4096;
 
+  /** Starts the key that a restore keeps until it succeeds. */
+  public static final Key RESTORE_MARKER_PREFIX = Key.of("{probekv:restore}:");
+
   /** Returns a mode for all keys. */
   public static WriteMode of(Kind kind, long ownerId) {
     return new WriteMode(kind, ownerId, Key.of(""), "");
@@ -32,6 +36,11 @@ public record WriteMode(Kind kind, @Fixed long ownerId, Key prefix, String detai
 
   public boolean isRestricted() {
     return kind != Kind.READ_WRITE;
+  }
+
+  /** Returns whether {@code key} has the prefix, or is a marker, which every restore writes. */
+  public boolean coversKey(KeyView key) {
+    return key.hasPrefix(prefix) || key.hasPrefix(RESTORE_MARKER_PREFIX);
   }
 
   /** Returns whether {@code next} may replace this mode; see {@link ShardRequest.SetWriteMode}. */

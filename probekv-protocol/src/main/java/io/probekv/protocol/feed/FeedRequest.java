@@ -44,6 +44,8 @@ public sealed interface FeedRequest {
    * @param savedTimestamp the lease need not keep the commits up to this
    * @param acceptsEncodedEntries whether the page may have {@link FeedReply.Page#encodedEntries}
    * @param deliveredTimestamp the consumer's cursor, for the metric of its lag; or 0
+   * @param defersLargeEntries whether the page ends before an entry that exceeds {@code maxBytes},
+   *     unless its timestamp directly follows {@code deliveredTimestamp}
    */
   @Tag(1)
   record Read(
@@ -54,16 +56,25 @@ public sealed interface FeedRequest {
       @Since(value = ClusterVersions.SECOND, ignorable = true) boolean isStalled,
       @Since(value = ClusterVersions.THIRD, ignorable = true) long savedTimestamp,
       @Since(value = ClusterVersions.THIRD, ignorable = true) boolean acceptsEncodedEntries,
-      @Since(value = ClusterVersions.THIRD, ignorable = true) long deliveredTimestamp)
+      @Since(value = ClusterVersions.THIRD, ignorable = true) long deliveredTimestamp,
+      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean defersLargeEntries)
       implements FeedRequest {
     public Read(long leaseId, FeedPosition after, FeedFilter filter, int maxBytes) {
-      this(leaseId, after, filter, maxBytes, false, 0, false, 0);
+      this(leaseId, after, filter, maxBytes, false, 0, false, 0, false);
     }
 
     /** Returns the next read of a stream, which has {@code remainingBytes} of credit. */
     public Read continueAfter(FeedPosition position, int remainingBytes) {
       return new Read(
-          leaseId, position, filter, remainingBytes, isStalled, savedTimestamp, true, 0);
+          leaseId,
+          position,
+          filter,
+          remainingBytes,
+          isStalled,
+          savedTimestamp,
+          true,
+          0,
+          defersLargeEntries);
     }
 
     @Override

@@ -12,9 +12,9 @@ public final class FailureDetector {
   public static final long NO_TIMEOUT = Long.MAX_VALUE;
 
   private static final int LEARNING_WINDOW_COUNT = 2;
-  private static final int SILENCE_FACTOR = 2;
+  private static final int INPUT_GAP_FACTOR = 2;
 
-  /** Above this multiple of the minimum, the detector abstains. */
+  /** Above this multiple of the minimum, the detector is disabled. */
   private static final int MAX_TIMEOUT_FACTOR = 3;
 
   /** A suspected silence below this multiple of the minimum was a pause, and not an outage. */
@@ -33,52 +33,50 @@ public final class FailureDetector {
 
   private final Settings settings;
   private boolean hasInput;
-  private long silenceMs;
+  private long inputGapMs;
   private long timeoutMs = NO_TIMEOUT;
   private boolean isSuspected;
   private long windowAgeMs;
   private int inputTickCount;
   private int steadyWindowCount;
-  private int abstainingWindowCount;
-  private long longestSilenceMs;
-  private long previousLongestSilenceMs;
+  private int disabledWindowCount;
+  private long longestGapMs;
+  private long previousLongestGapMs;
 
   public FailureDetector(Settings settings) {
     this.settings = settings;
   }
 
-  /**
-   * Records input that has ended a silence of {@code endedSilenceMs}, which includes local pauses.
-   */
-  public void recordInput(long endedSilenceMs) {
-    if (isSuspected && silenceMs < MAX_PAUSE_FACTOR * settings.minTimeoutMs) {
-      abstainingWindowCount = FALSE_SUSPICION_WINDOW_COUNT;
+  /** Records input that has ended a gap of {@code endedGapMs}, which includes local pauses. */
+  public void recordInput(long endedGapMs) {
+    if (isSuspected && inputGapMs < MAX_PAUSE_FACTOR * settings.minTimeoutMs) {
+      disabledWindowCount = FALSE_SUSPICION_WINDOW_COUNT;
     }
     isSuspected = false;
     hasInput = true;
-    silenceMs = 0;
-    longestSilenceMs = Math.max(longestSilenceMs, endedSilenceMs);
+    inputGapMs = 0;
+    longestGapMs = Math.max(longestGapMs, endedGapMs);
   }
 
   /**
    * Advances by one tick.
    *
    * @param expectsInput whether the peer's silence counts in this tick
-   * @param allowanceMs how much the round trip and congestion add to the timeout
+   * @param timeoutExtensionMs how much the round trip and congestion add to the timeout
    */
-  public void tick(boolean expectsInput, long allowanceMs) {
+  public void tick(boolean expectsInput, long timeoutExtensionMs) {
     if (hasInput) {
       hasInput = false;
       inputTickCount++;
     } else if (expectsInput) {
-      silenceMs += settings.tickMs;
+      inputGapMs += settings.tickMs;
     }
     windowAgeMs += settings.tickMs;
     if (windowAgeMs >= settings.windowMs) {
       startWindow();
     }
-    timeoutMs = computeTimeoutMs(allowanceMs);
-    isSuspected |= silenceMs >= timeoutMs;
+    timeoutMs = computeTimeoutMs(timeoutExtensionMs);
+    isSuspected |= inputGapMs >= timeoutMs;
   }
 
   private void startWindow() {
@@ -86,45 +84,45 @@ public final class FailureDetector {
         inputTickCount < settings.minInputTickCount
             ? 0
             : Math.min(LEARNING_WINDOW_COUNT, steadyWindowCount + 1);
-    abstainingWindowCount = Math.max(0, abstainingWindowCount - 1);
-    previousLongestSilenceMs = longestSilenceMs;
-    longestSilenceMs = 0;
+    disabledWindowCount = Math.max(0, disabledWindowCount - 1);
+    previousLongestGapMs = longestGapMs;
+    longestGapMs = 0;
     inputTickCount = 0;
     windowAgeMs = 0;
   }
 
-  private long computeTimeoutMs(long allowanceMs) {
+  private long computeTimeoutMs(long timeoutExtensionMs) {
     long learnedMs =
         settings.minTimeoutMs
-            + SILENCE_FACTOR * Math.max(longestSilenceMs, previousLongestSilenceMs)
-            + allowanceMs;
-    boolean abstains =
+            + INPUT_GAP_FACTOR * Math.max(longestGapMs, previousLongestGapMs)
+            + timeoutExtensionMs;
+    boolean isDisabled =
         steadyWindowCount < LEARNING_WINDOW_COUNT
-            || abstainingWindowCount > 0
+            || disabledWindowCount > 0
             || learnedMs > MAX_TIMEOUT_FACTOR * settings.minTimeoutMs;
-    return abstains ? NO_TIMEOUT : learnedMs;
+    return isDisabled ? NO_TIMEOUT : learnedMs;
   }
 
   /** Takes another party's suspicion, which needs only the minimum timeout as confirmation. */
   public void recordSuspicion() {
-    isSuspected |= silenceMs >= settings.minTimeoutMs && abstainingWindowCount == 0;
+    isSuspected |= inputGapMs >= settings.minTimeoutMs && disabledWindowCount == 0;
   }
 
   /**
-   * Returns the timeout as of the last tick, or {@link #NO_TIMEOUT} while the detector abstains.
+   * Returns the timeout as of the last tick, or {@link #NO_TIMEOUT} while the detector is disabled.
    */
   public long getTimeoutMs() {
     return timeoutMs;
   }
 
   /** Returns the duration of the whole ticks without input. */
-  public long getSilenceMs() {
-    return silenceMs;
+  public long getInputGapMs() {
+    return inputGapMs;
   }
 
   /** Returns whether the caller must ask the peer for a reply, which may have nothing to send. */
   public boolean needsProbe() {
-    return isSuspected || silenceMs >= timeoutMs / 3;
+    return isSuspected || inputGapMs >= timeoutMs / 3;
   }
 
   /** Returns whether a silence has reached the timeout, and no input has followed. */

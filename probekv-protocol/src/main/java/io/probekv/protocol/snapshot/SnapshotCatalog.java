@@ -1,6 +1,7 @@
 package io.probekv.protocol.snapshot;
 
 import io.probekv.protocol.wire.Fixed;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -9,12 +10,16 @@ import org.jspecify.annotations.Nullable;
  * The cluster's named snapshots. The placement group decides them, and every shard logs a copy.
  *
  * @param version the map's version at the last change, or 0
+ * @param removedRequestIds the requests of the latest snapshots that were published and then
+ *     removed, oldest first
  */
-public record SnapshotCatalog(long version, List<Entry> entries) {
-  public static final SnapshotCatalog EMPTY = new SnapshotCatalog(0, List.of());
+public record SnapshotCatalog(long version, List<Entry> entries, List<Long> removedRequestIds) {
+  public static final SnapshotCatalog EMPTY = new SnapshotCatalog(0, List.of(), List.of());
 
   /** Bounds the entries that are not {@link Phase#DROPPED}, and separately those that are. */
   public static final int MAX_COUNT = 32;
+
+  private static final int MAX_REMOVED_REQUEST_COUNT = 2 * MAX_COUNT;
 
   /** Counts the snapshots that the cluster has dropped before their expiry. */
   public static final String DROPPED_METRIC = "probekv.snapshots.dropped";
@@ -57,6 +62,25 @@ public record SnapshotCatalog(long version, List<Entry> entries) {
     public Entry withPhase(Phase newPhase, String reason) {
       return new Entry(name, requestId, timestamp, isScheduled, keepMs, newPhase, reason);
     }
+  }
+
+  /** Returns the catalog with {@code removed} replaced by {@code added}, at the same version. */
+  public SnapshotCatalog replaceEntry(@Nullable Entry removed, @Nullable Entry added) {
+    List<Entry> newEntries = new ArrayList<>(entries);
+    newEntries.remove(removed);
+    if (added != null) {
+      newEntries.add(added);
+    }
+    List<Long> requestIds = new ArrayList<>(removedRequestIds);
+    if (removed != null
+        && removed.phase() != Phase.STARTING
+        && (added == null || added.requestId() != removed.requestId())) {
+      requestIds.add(removed.requestId());
+      if (requestIds.size() > MAX_REMOVED_REQUEST_COUNT) {
+        requestIds.remove(0);
+      }
+    }
+    return new SnapshotCatalog(version, newEntries, requestIds);
   }
 
   public @Nullable Entry findEntry(String name) {

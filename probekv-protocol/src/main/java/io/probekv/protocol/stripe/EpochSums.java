@@ -88,13 +88,17 @@ public final class EpochSums {
     return decodeEntries().getOrDefault(encodeId(stripeIndex, lossEpoch), 0L);
   }
 
+  public boolean hasEntry(int stripeIndex, int lossEpoch) {
+    return decodeEntries().containsKey(encodeId(stripeIndex, lossEpoch));
+  }
+
   public boolean hasStripe(int stripeIndex) {
     return !decodeEntries(stripeIndex).isEmpty();
   }
 
-  /** Returns the number of stripe indexes that have an entry. */
+  /** Returns the number of stripe indexes that have an entry for epoch 0. */
   public long countStripes() {
-    return decodeEntries().keySet().stream().map(id -> id >>> EPOCH_BITS).distinct().count();
+    return decodeEntries().keySet().stream().filter(id -> (id & EPOCH_MASK) == 0).count();
   }
 
   /** Returns the highest epoch in which {@code stripeIndex} has an entry, or 0 without any. */

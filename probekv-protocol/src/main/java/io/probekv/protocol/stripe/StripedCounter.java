@@ -108,6 +108,16 @@ public record StripedCounter(long baseValue, int stripeCount, EpochSums epochSum
   }
 
   /**
+   * Returns the credits of {@code stripe} that cluster version 1 may have moved to {@code
+   * baseValue} without a record, if the stripe's shard has since lost part of its log.
+   */
+  public long countUnrecordedCredits(int stripeIndex, StripeValue stripe) {
+    return epochSums.hasEntry(stripeIndex, 0)
+        ? 0
+        : stripe.computeTotals(stripeIndex).getSum(stripeIndex, 0);
+  }
+
+  /**
    * Returns the counter's value, given all its {@code stripes}. Each credit counts once, whichever
    * shards have lost its move. See journal/bugs/stripe-loss-counts-credits-twice.md.
    */

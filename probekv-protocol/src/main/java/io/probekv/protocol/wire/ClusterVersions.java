@@ -15,7 +15,7 @@ public final class ClusterVersions {
   /** The version of release 1.1.0. */
   public static final int SECOND = 2;
 
-  /** The version of release 1.2.0. */
+  /** The version of release 2.0.0. */
   public static final int THIRD = 3;
 
   private ClusterVersions() {}

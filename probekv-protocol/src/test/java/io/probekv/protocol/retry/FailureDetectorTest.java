@@ -46,7 +46,7 @@ class FailureDetectorTest {
   }
 
   @Test
-  void allowanceLengthensTheTimeoutUntilTheDetectorAbstains() {
+  void extensionLengthensTheTimeoutUntilTheDetectorIsDisabled() {
     receiveInput(20_000, TICK_MS, 0);
     detector.tick(false, 100);
     assertThat(detector.getTimeoutMs()).isEqualTo(275);
@@ -92,9 +92,9 @@ class FailureDetectorTest {
     assertThat(detector.needsProbe()).isFalse();
   }
 
-  private void receiveInput(long durationMs, long intervalMs, long endedSilenceMs) {
+  private void receiveInput(long durationMs, long intervalMs, long endedGapMs) {
     for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += intervalMs) {
-      detector.recordInput(endedSilenceMs);
+      detector.recordInput(endedGapMs);
       runTicks(intervalMs);
     }
   }

@@ -152,7 +152,10 @@ final class JobRunner {
               execute,
               entry.getQueuedMs(service.loop.getMonotonicMs()),
               entry.unreadMs,
-              outcome -> onReply.accept(entry, ExecuteCall.encodeOutcome(execute, outcome)));
+              outcome -> {
+                service.executePacer.recordOutcome(outcome);
+                onReply.accept(entry, ExecuteCall.encodeOutcome(execute, outcome));
+              });
       entry.lockWaitCheck = call::isQueuedForLock;
       entry.retries = call.start();
       entry.cancelTask = entry.retries::cancel;

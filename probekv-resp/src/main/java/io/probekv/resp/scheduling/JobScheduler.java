@@ -93,6 +93,7 @@ public final class JobScheduler {
   private final JobRunner runner;
   private final ReadWindow readWindow;
   private final CommandQuota quota;
+  private final ExecutePacer.Lane executeLane;
   private final CommandMetrics metrics;
   private final StallMonitor stallMonitor;
   private final PlainWriteMonitor plainWrites;
@@ -134,6 +135,7 @@ public final class JobScheduler {
     this.runner = new JobRunner(service, connectionId, this::completeJob, this::splitBatch);
     this.readWindow = new ReadWindow(service.replyBudget, this::advance);
     this.quota = new CommandQuota(service.commandPool);
+    this.executeLane = service.executePacer.new Lane(this::advance);
     this.plainWrites = new PlainWriteMonitor(loop, runner, entries);
     this.stallMonitor =
         new StallMonitor(
@@ -340,7 +342,8 @@ public final class JobScheduler {
     if (runningPlainCount > 0
         || followsAny(entry, unfinishedScans)
         || (readsSnapshot && followsAny(entry, unfinishedRemoteCommits))
-        || !quota.mayActivateJob()) {
+        || !quota.mayActivateJob()
+        || (entry.job instanceof Job.Execute && !executeLane.tryStartCommand())) {
       return false;
     }
     waitingEntries.remove();

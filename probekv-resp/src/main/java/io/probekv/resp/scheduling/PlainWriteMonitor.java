@@ -48,7 +48,7 @@ final class PlainWriteMonitor {
   /** The only key of a write that was just given up. */
   private final RecentlyBlockedKeys lockedKeys = new RecentlyBlockedKeys(200);
 
-  private final RecentlyBlockedKeys suspectKeys = new RecentlyBlockedKeys(1_000);
+  private final RecentlyBlockedKeys recentlyBlockedKeys = new RecentlyBlockedKeys(1_000);
 
   /** The keys of writes for which a lock holder was aborted. Its retry must not be. */
   private final RecentlyBlockedKeys holderAbortKeys = new RecentlyBlockedKeys(60_000);
@@ -104,11 +104,11 @@ final class PlainWriteMonitor {
 
   /** Returns whether {@code entry} is a plain write that must not share a transaction. */
   boolean isSuspect(JobEntry entry) {
-    if (suspectKeys.isEmpty()) {
+    if (recentlyBlockedKeys.isEmpty()) {
       return false;
     }
-    suspectKeys.removeExpired(loop.getMonotonicMs());
-    return suspectKeys.containsAny(entry.listPlainWriteKeys());
+    recentlyBlockedKeys.removeExpired(loop.getMonotonicMs());
+    return recentlyBlockedKeys.containsAny(entry.listPlainWriteKeys());
   }
 
   /**
@@ -134,9 +134,9 @@ final class PlainWriteMonitor {
     if (entry.equals(delayedEntry)) {
       delayedEntry = null;
     }
-    if (!suspectKeys.isEmpty() && !(entry.reply instanceof RespValue.SimpleError)) {
+    if (!recentlyBlockedKeys.isEmpty() && !(entry.reply instanceof RespValue.SimpleError)) {
       Set<Key> keys = entry.listPlainWriteKeys();
-      keys.forEach(suspectKeys::removeKey);
+      keys.forEach(recentlyBlockedKeys::removeKey);
       keys.forEach(lockedKeys::removeKey);
     }
   }
@@ -144,7 +144,7 @@ final class PlainWriteMonitor {
   void abortWrite(JobEntry write, Set<Key> keys, boolean isQueueFull) {
     if (write.executor != null && write.executor.tryAbort(WAITER_CAUSE)) {
       write.refusal = WAITER_CAUSE;
-      suspectKeys.addKeys(keys, loop.getMonotonicMs());
+      recentlyBlockedKeys.addKeys(keys, loop.getMonotonicMs());
       if (keys.size() == 1) {
         lockedKeys.addKeys(keys, loop.getMonotonicMs());
       }

@@ -21,6 +21,7 @@ public final class RespService {
   private final AutocommitContext autocommit;
   final ReplyBudget replyBudget;
   final CommandQuota.Pool commandPool;
+  final ExecutePacer executePacer;
   private final TokenTable tokenTable;
   private final TokenRouter tokenRouter;
 
@@ -41,6 +42,7 @@ public final class RespService {
     metrics = new CommandMetrics(loop);
     replyBudget = new ReplyBudget(loop);
     commandPool = new CommandQuota.Pool(loop);
+    executePacer = new ExecutePacer(loop);
     tokenTable = new TokenTable(attempts, loop);
     tokenRouter = new TokenRouter(loop, tokenTable, isMember, attempts::isStarted, secureRandom);
   }

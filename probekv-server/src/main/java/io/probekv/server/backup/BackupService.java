@@ -7,6 +7,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ public interface BackupService {
    *
    * @param endpoint the only object store that it may use, or null for none
    * @param keyFile null to store backups unencrypted
+   * @param getQueueingDelayMicros returns the longest of the loops, on any thread
    */
   record Settings(
       int serverId,
@@ -26,7 +28,8 @@ public interface BackupService {
       long clusterId,
       @Nullable Path tlsDirectory,
       @Nullable URI endpoint,
-      @Nullable Path keyFile) {}
+      @Nullable Path keyFile,
+      IntSupplier getQueueingDelayMicros) {}
 
   /** Is found by {@link java.util.ServiceLoader}. */
   interface Provider {

@@ -282,6 +282,7 @@ public final class Bootstrapper implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // The task handles its own failures.
   private void pollSeeds() {
     if (membership.isDone() || settings.seeds().isEmpty()) {
+      seedPoller.cancelProbes();
       return;
     }
     try {
@@ -358,6 +359,7 @@ public final class Bootstrapper implements AutoCloseable {
     if (executor.isShutdown()) {
       return;
     }
+    executor.execute(seedPoller::cancelProbes);
     executor.execute(this::savePendingMap);
     executor.shutdown();
     try {

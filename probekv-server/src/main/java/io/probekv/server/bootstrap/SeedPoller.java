@@ -7,6 +7,7 @@ import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectRequest;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.BootstrapPlan;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ReleaseInfo;
@@ -16,20 +17,32 @@ import io.probekv.transport.ClusterDiscovery;
 import io.probekv.transport.RequestFailedException;
 import io.probekv.transport.ServerConnection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Asks the seeds of a server without a membership, one at a time, and joins their cluster. */
+/**
+ * Asks the seeds of a server without a membership in turn, and joins their cluster. A request to a
+ * silent seed stays open while the next seeds are asked.
+ */
 final class SeedPoller {
   private static final Logger LOG = LoggerFactory.getLogger(SeedPoller.class);
+
+  private static final long MAX_WAIT_MS = 250;
+
+  /** An unanswered request for a seed's identity. */
+  private record Probe(String seed, ServerConnection connection, CompletableFuture<Reply> reply) {}
 
   private final JoinSettings settings;
   private final long nonce;
   private final @Nullable ServerIdentity storedIdentity;
   private final Map<String, String> lastErrorsBySeed = new HashMap<>();
+  private final Map<String, Probe> probesBySeed = new LinkedHashMap<>();
   private int nextSeedIndex;
 
   SeedPoller(JoinSettings settings, long nonce, @Nullable ServerIdentity storedIdentity) {
@@ -48,15 +61,45 @@ final class SeedPoller {
             + ClusterMap.formatClusterId(map.clusterId());
   }
 
-  /**
-   * Returns the membership, or null if the seed cannot give one now. Throws if joining is refused.
-   */
+  /** Returns the membership, or null if no seed can give one now. Throws if joining is refused. */
   @Nullable MembershipFile pollNextSeed() {
     String seed = settings.seeds().get(nextSeedIndex);
     nextSeedIndex = (nextSeedIndex + 1) % settings.seeds().size();
-    try (ServerConnection connection = ServerConnection.open(seed, settings.options().get())) {
-      if (connection.call(new ClusterRequest.GetIdentity(), ClusterReply.class)
-          instanceof ClusterReply.Assigned assigned) {
+    probesBySeed
+        .computeIfAbsent(seed, this::startProbe)
+        .reply()
+        .thenRun(() -> {})
+        .completeOnTimeout(null, MAX_WAIT_MS, TimeUnit.MILLISECONDS)
+        .join();
+    for (Probe probe : List.copyOf(probesBySeed.values())) {
+      MembershipFile file = probe.reply().isDone() ? finishProbe(probe) : null;
+      if (file != null) {
+        return file;
+      }
+    }
+    return null;
+  }
+
+  /** Closes the connections to the seeds that have not answered. */
+  void cancelProbes() {
+    probesBySeed.values().forEach(probe -> probe.connection().close());
+    probesBySeed.clear();
+  }
+
+  private Probe startProbe(String seed) {
+    ServerConnection connection = ServerConnection.open(seed, settings.options().get());
+    return new Probe(seed, connection, connection.send(new ClusterRequest.GetIdentity()));
+  }
+
+  private @Nullable MembershipFile finishProbe(Probe probe) {
+    String seed = probe.seed();
+    probesBySeed.remove(seed);
+    try (ServerConnection connection = probe.connection()) {
+      Reply reply = probe.reply().join();
+      if (reply instanceof Reply.Failure failure) {
+        throw new RequestFailedException(failure);
+      }
+      if (reply instanceof ClusterReply.Assigned assigned) {
         return joinCluster(seed, connection, assigned.plan());
       }
     } catch (RequestFailedException e) {

@@ -99,6 +99,21 @@ public final class ServerCommand implements Callable<Integer> {
           "The server directory of 'probekv certs create'. Turns on TLS and authentication.")
   @Nullable Path tlsDirectory;
 
+  /**
+   * Saves two thirds of the CPU time of TLS records, and more of handshakes. It is off because it
+   * refuses clients' P-521 and Ed25519 keys; turn it on if no RESP client has one. See
+   * journal/decisions/tls-cost.md.
+   */
+  @Option(
+      names = "--resp-native-tls",
+      description = "Use BoringSSL on the RESP port. It accepts only RSA, P-256 and P-384 keys.")
+  boolean usesNativeRespTls;
+
+  @Option(
+      names = "--expose-user-metrics",
+      description = "With --tls-dir, show user names and labels on the unauthenticated HTTP port.")
+  boolean exposesUserMetrics;
+
   @Option(
       names = "--audit-log",
       paramLabel = "FILE",
@@ -250,6 +265,8 @@ public final class ServerCommand implements Callable<Integer> {
         allowsNewZone,
         isStandalone,
         tlsDirectory,
+        usesNativeRespTls,
+        exposesUserMetrics,
         auditLogFile,
         objectStore.parseEndpoint(),
         objectStore.checkKeyFile(),

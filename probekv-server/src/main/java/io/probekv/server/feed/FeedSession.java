@@ -49,9 +49,7 @@ final class FeedSession {
       LargePageBudget.Share largePages) {
     this.largePages = largePages;
     this.subscription = (MergedSubscription) subscription;
-    this.subscription.limitLargePages(largePages::tryReserve);
     this.filter = filter;
-
     keys = client.keys();
     cursor = subscription.getStartCursor();
     resolvedTimestamp = cursor.timestamp();

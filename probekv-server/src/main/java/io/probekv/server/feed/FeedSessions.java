@@ -6,6 +6,7 @@ import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.Subscription;
 import io.probekv.client.internal.MergedSubscription;
+import io.probekv.client.internal.ShardControl;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.feed.FeedFilter;
 import io.probekv.protocol.feed.FeedRequest;
@@ -58,20 +59,21 @@ final class FeedSessions {
     }
     makeRoom(localClient.getClusterMap().shards().size());
     FeedFilter filter = read.filter();
+    LargePageBudget.Share share = largePages.new Share();
     CompletableFuture<Subscription> opening =
-        localClient.subscribeAsync(
+        MergedSubscription.open(
+            ShardControl.of(localClient).getTransport(),
             new FeedOptions(
                 cursor,
                 filter.prefix(),
                 filter.partitionIndex(),
                 filter.partitionCount(),
                 FeedRequest.NO_LEASE,
-                filter.otherPrefixes()));
+                filter.otherPrefixes()),
+            share::tryReserve);
     openingCount++;
-    // The session limits its pages at once, because the executor may be busy with a large reply.
     return opening
-        .thenApply(
-            subscription -> new FeedSession(subscription, filter, client, largePages.new Share()))
+        .thenApply(subscription -> new FeedSession(subscription, filter, client, share))
         .whenCompleteAsync((session, error) -> openingCount--, executor)
         .thenApply(this::addSession);
   }

@@ -2,7 +2,10 @@ package io.probekv.server.feed;
 
 /** The bytes of pages beyond their credit that a server's sessions hold. Thread-safe. */
 final class LargePageBudget {
-  /** A sole holder may have this many times the limit, since it needs a page of every shard. */
+  /**
+   * A sole holder may have this many times the limit, since it needs the commits of a timestamp at
+   * once.
+   */
   private static final int SOLE_HOLDER_FACTOR = 4;
 
   private final long limitBytes;

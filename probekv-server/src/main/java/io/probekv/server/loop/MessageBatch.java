@@ -45,9 +45,9 @@ final class MessageBatch {
    * prefetcher} sees each group of items just before its delivery.
    */
   void deliverTo(
-      ServerLoop loop,
-      ServerLoop.MessageHandler receiver,
-      ServerLoop.MessageHandler network,
+      TurnLoop loop,
+      TurnLoop.MessageHandler receiver,
+      TurnLoop.MessageHandler network,
       Consumer<List<?>> prefetcher) {
     int itemCount = items.size();
     for (int i = 0; i < itemCount; i++) {

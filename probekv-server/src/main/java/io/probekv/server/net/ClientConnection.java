@@ -12,26 +12,21 @@ import io.probekv.core.txn.ClientSession;
 import io.probekv.core.txn.Coordinator;
 import io.probekv.core.txn.lifecycle.ClientOrigin;
 import io.probekv.protocol.ErrorCode;
-import io.probekv.protocol.Limits;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.ClusterReply;
-import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
-import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.MalformedMessageException;
-import io.probekv.protocol.wire.UnsupportedVersionException;
 import io.probekv.protocol.wire.WireReader;
 import io.probekv.protocol.wire.WireWriter;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.server.loop.ServerLoop;
+import io.probekv.server.net.RequestQueue.DecodedRequest;
 import io.probekv.transport.Addresses;
 import io.probekv.transport.FrameWriter;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -51,19 +46,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final int MAX_REQUESTS_PER_TURN = 2048;
   private static final int MAX_INPUT_BYTES_PER_TURN = 256 << 10;
   private static final int MAX_URGENT_FRAME_BYTES = 4 << 10;
-  private static final int MAX_GROUP_REQUEST_COUNT = 32;
-  private static final int MAX_GROUP_BYTES = 16 << 10;
-
-  /**
-   * One byte of a list can become 50 bytes of heap. A commit has operations, grants and their keys.
-   */
-  private static final int MAX_REQUEST_ELEMENTS = 4 * Limits.MAX_TRANSACTION_KEYS;
 
   private static final WriteBufferWaterMark UNSENT_BYTES =
       new WriteBufferWaterMark(1 << 20, 4 << 20);
 
-  private static final long WRITE_STALL_TIMEOUT_MS = 10_000;
-  private static final long STALL_CHECK_MS = 500;
   private static final long PROGRESS_PERIOD_MS = 100;
 
   /** This many requests without any reply are an upload, like one large frame. */
@@ -75,10 +61,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final int MAX_SMALL_PAGE_BYTES = 16 << 10;
   private static final Reply PAGE_REFUSAL =
       Reply.Failure.of(ErrorCode.OVERLOADED, "too many pages of the change feed are unread");
-
-  /** A request, or else the {@code refusal} of input that is none. */
-  private record DecodedRequest(
-      long requestId, @Nullable Request request, int sizeBytes, @Nullable Runnable refusal) {}
 
   private final LoopContext context;
   private final Channel channel;
@@ -93,10 +75,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final FrameWriter writer;
   private final FlushScheduler flusher;
   private final RefusalPause refusalPause = new RefusalPause();
-  private final ArrayDeque<WireReader> frames = new ArrayDeque<>();
-
-  /** The requests that precede {@link #frames}. */
-  private final ArrayDeque<DecodedRequest> decodedRequests = new ArrayDeque<>();
+  private final RequestQueue requests;
+  private final WriteStallMonitor stallMonitor;
 
   private final Runnable turnEndTask = this::finishTurn;
   private final Runnable inputTask = this::processFrames;
@@ -108,7 +88,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private long turnInputBytes;
   private boolean isTurnEndScheduled;
-  private boolean isStallCheckScheduled;
   private int turnRequestCount;
   private int unansweredRequestCount;
   private boolean isPaused;
@@ -141,6 +120,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     epochId = context.getLoop().getEpochId();
     writer = new FrameWriter(channel);
     flusher = new FlushScheduler(context.getLoop(), this::flushReplies);
+    requests = new RequestQueue(context, this::sendReply, this::refuseInput);
+    stallMonitor = new WriteStallMonitor(context.getLoop(), channel, this::recordBufferUsage);
   }
 
   static void writeReply(FrameWriter writer, long requestId, Reply reply) {
@@ -184,7 +165,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void queueFrame(WireReader input) {
-    frames.add(input);
+    requests.addFrame(input);
     scheduleInput();
   }
 
@@ -198,7 +179,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private void processUrgentFrame(WireReader input) {
     scheduleTurnEnd();
     while (input.hasRemaining() && acceptsRequest()) {
-      processRequest(decodeRequest(input));
+      processRequest(requests.decodeRequest(input));
     }
     if (input.hasRemaining() && channel.isActive()) {
       queueFrame(input);
@@ -219,7 +200,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext unused) {
-    discardInput();
+    requests.clear();
     recordBufferUsage();
     if (session != null) {
       FatalErrors.runOrHalt(session::close);
@@ -251,78 +232,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     context.beginTurn();
     scheduleTurnEnd();
     isInputScheduled = false;
-    while (hasQueuedInput() && acceptsRequest()) {
-      if (decodedRequests.isEmpty()) {
-        decodeGroup();
+    while (!requests.isEmpty() && acceptsRequest()) {
+      DecodedRequest decoded = requests.pollDecoded();
+      if (decoded == null) {
+        prefetchRequests(requests.decodeGroup());
       } else {
-        processRequest(decodedRequests.remove());
+        processRequest(decoded);
         context.getLoop().yieldToUrgentWork();
       }
     }
-    channel.config().setAutoRead(!hasQueuedInput() && !isPaused);
+    channel.config().setAutoRead(requests.isEmpty() && !isPaused);
   }
 
-  private boolean hasQueuedInput() {
-    return !frames.isEmpty() || !decodedRequests.isEmpty();
-  }
-
-  private void discardInput() {
-    frames.clear();
-    decodedRequests.clear();
-  }
-
-  /** Decodes several requests ahead, so that the cache misses of their transactions overlap. */
-  private void decodeGroup() {
-    List<Request> requests = new ArrayList<>(MAX_GROUP_REQUEST_COUNT);
-    int byteCount = 0;
-    while (!frames.isEmpty()
-        && requests.size() < MAX_GROUP_REQUEST_COUNT
-        && byteCount < MAX_GROUP_BYTES) {
-      if (!frames.getFirst().hasRemaining()) {
-        frames.removeFirst();
-        continue;
-      }
-      DecodedRequest decoded = decodeRequest(frames.getFirst());
-      decodedRequests.add(decoded);
-      if (decoded.request() == null) {
-        break;
-      }
-      requests.add(decoded.request());
-      byteCount += decoded.sizeBytes();
+  private void prefetchRequests(List<Request> group) {
+    if (session != null && group.size() > 1) {
+      session.prefetchRequests(group);
     }
-    if (session != null && requests.size() > 1) {
-      session.prefetchRequests(requests);
-    }
-  }
-
-  private DecodedRequest decodeRequest(WireReader input) {
-    int startPosition = input.getPosition();
-    long requestId = Handshake.REFUSAL_REQUEST_ID;
-    input.limitElements(MAX_REQUEST_ELEMENTS);
-    try {
-      requestId = input.readVarLong();
-      Request request = readRequest(input, context.getRequestVersion());
-      return new DecodedRequest(requestId, request, input.getPosition() - startPosition, null);
-    } catch (UnsupportedVersionException e) {
-      // Its envelope has been consumed, so the connection's other requests can go on.
-      return createRefusal(requestId, String.valueOf(e.getMessage()));
-    } catch (MalformedMessageException e) {
-      // FrameWriter ends a frame after a request that exceeds the limit.
-      input.skipBytes(input.getRemainingBytes());
-      return input.hasExceededElementLimit()
-          ? createRefusal(
-              requestId,
-              "the request exceeds the limit of "
-                  + Limits.MAX_TRANSACTION_KEYS
-                  + " keys: "
-                  + e.getMessage())
-          : new DecodedRequest(requestId, null, 0, () -> refuseInput(e));
-    }
-  }
-
-  private DecodedRequest createRefusal(long requestId, String message) {
-    return new DecodedRequest(
-        requestId, null, 0, () -> sendReply(requestId, Reply.Failure.of(ErrorCode.ERR, message)));
   }
 
   private void processRequest(DecodedRequest decoded) {
@@ -339,24 +264,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       dispatchRequest(decoded.requestId(), decoded.request());
     } catch (RuntimeException | Error e) {
       FatalErrors.haltProcess(e);
-    }
-  }
-
-  /**
-   * Reads a request at {@code clusterVersion}, unless it is a {@link ClusterRequest.LossRequest}.
-   */
-  private static Request readRequest(WireReader input, int clusterVersion) {
-    if (clusterVersion >= ClusterVersions.THIRD) {
-      return Request.CODEC.read(input, clusterVersion);
-    }
-    WireReader duplicate = input.duplicate();
-    try {
-      return Request.CODEC.read(input, clusterVersion);
-    } catch (UnsupportedVersionException e) {
-      if (!(Request.CODEC.read(duplicate) instanceof ClusterRequest.LossRequest request)) {
-        throw e;
-      }
-      return request;
     }
   }
 
@@ -433,7 +340,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
     flushReplies();
     // Other connections' buffers must not stop a consumer that has read everything.
-    return countUnsentBytes(channel) > 0
+    return WriteStallMonitor.countUnsentBytes(channel) > 0
         && !(channel.isWritable() && context.getBufferBudget().hasRoomForPage());
   }
 
@@ -465,7 +372,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void refuseConnection(Reply.Failure refusal) {
-    discardInput();
+    requests.clear();
     writeReply(writer, Handshake.REFUSAL_REQUEST_ID, refusal);
     writer.flush();
     ChannelErrors.closeWithWarning(channel, refusal.message());
@@ -536,7 +443,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     unansweredRequestCount = 0;
     writer.flush();
     recordBufferUsage();
-    scheduleStallCheck();
+    stallMonitor.scheduleCheck();
   }
 
   private void finishTurn() {
@@ -544,54 +451,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     turnRequestCount = 0;
     turnInputBytes = 0;
     recordBufferUsage();
-    boolean hasInput = hasQueuedInput() || !channel.config().isAutoRead();
+    boolean hasInput = !requests.isEmpty() || !channel.config().isAutoRead();
     if (hasInput && !isPaused && channel.isWritable()) {
       scheduleInput();
     }
   }
 
-  /**
-   * A client that reads nothing would otherwise keep its share of the buffer budget indefinitely.
-   */
-  private void scheduleStallCheck() {
-    if (!isStallCheckScheduled && countUnsentBytes(channel) > 0) {
-      isStallCheckScheduled = true;
-      checkStall(0, 0);
-    }
-  }
-
-  private void checkStall(long earlierUnsentBytes, long earlierStalledMs) {
-    recordBufferUsage();
-    long unsentBytes = countUnsentBytes(channel);
-    long stalledMs =
-        unsentBytes == earlierUnsentBytes && !channel.isWritable()
-            ? earlierStalledMs + STALL_CHECK_MS
-            : 0;
-    if (unsentBytes == 0 || !channel.isActive()) {
-      isStallCheckScheduled = false;
-    } else if (stalledMs >= WRITE_STALL_TIMEOUT_MS) {
-      ChannelErrors.closeWithWarning(channel, "it read no reply for " + stalledMs + " ms");
-    } else {
-      context.getLoop().schedule(STALL_CHECK_MS, () -> checkStall(unsentBytes, stalledMs));
-    }
-  }
-
-  /** Returns the bytes that {@code channel} has yet to send, also below its water marks. */
-  static long countUnsentBytes(Channel channel) {
-    WriteBufferWaterMark marks = channel.config().getWriteBufferWaterMark();
-    return channel.isWritable()
-        ? marks.high() + 1 - channel.bytesBeforeUnwritable()
-        : marks.low() - 1 + channel.bytesBeforeWritable();
-  }
-
   private void recordBufferUsage() {
-    long byteCount = incompleteFrameBytes + countUnsentBytes(channel);
-    for (WireReader frame : frames) {
-      byteCount += frame.getRemainingBytes();
-    }
-    for (DecodedRequest decoded : decodedRequests) {
-      byteCount += decoded.sizeBytes();
-    }
+    long byteCount =
+        incompleteFrameBytes
+            + WriteStallMonitor.countUnsentBytes(channel)
+            + requests.computeSizeBytes();
     context.getBufferBudget().recordUsage(channel, channel.isActive() ? byteCount : 0);
   }
 }

@@ -56,7 +56,7 @@ public final class HandshakeHandler extends ChannelInboundHandlerAdapter {
       List<LoopContext> loops,
       ClientLoopSelector loopSelector,
       boolean isStandalone) {
-    loops.get(0).getAuthenticator().secureChannel(channel);
+    loops.get(0).getAuthenticator().secureChannelOnHello(channel);
     channel
         .pipeline()
         .addLast(

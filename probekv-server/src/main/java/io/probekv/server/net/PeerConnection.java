@@ -25,6 +25,7 @@ import io.probekv.protocol.wire.Handshake;
 import io.probekv.protocol.wire.MalformedMessageException;
 import io.probekv.protocol.wire.WireReader;
 import io.probekv.server.loop.ServerLoop;
+import io.probekv.server.loop.TurnLoop;
 import io.probekv.transport.FrameWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +60,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private final ServerLoop loop;
   private final Channel channel;
   private final int peerId;
-  private final ServerLoop.MessageHandler receiver;
+  private final TurnLoop.MessageHandler receiver;
   private final Runnable onLongTurnNotice;
   private final long delayNanos;
   private final FrameWriter writer;
@@ -79,7 +80,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       Channel channel,
       int peerId,
       long delayNanos,
-      ServerLoop.MessageHandler receiver,
+      TurnLoop.MessageHandler receiver,
       Runnable onLongTurnNotice) {
     this.receiver = receiver;
     this.onLongTurnNotice = onLongTurnNotice;

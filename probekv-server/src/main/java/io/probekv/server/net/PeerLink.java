@@ -11,6 +11,7 @@ import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.protocol.wire.Handshake;
 import io.probekv.server.loop.ServerLoop;
+import io.probekv.server.loop.TurnLoop;
 import io.probekv.transport.FrameDecoder;
 import io.probekv.transport.FrameWriter;
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ final class PeerLink {
   private final ServerLoop loop;
   private final NetworkSettings settings;
   private final int peerId;
-  private final ServerLoop.MessageHandler receiver;
+  private final TurnLoop.MessageHandler receiver;
   private final Supplier<ClusterMap> clusterMap;
   private final List<PeerMessage> waitingMessages = new ArrayList<>();
   private final List<PeerConnection> openConnections = new ArrayList<>();
@@ -57,7 +58,7 @@ final class PeerLink {
       NetworkSettings settings,
       int peerId,
       Supplier<ClusterMap> clusterMap,
-      ServerLoop.MessageHandler receiver) {
+      TurnLoop.MessageHandler receiver) {
     this.receiver = receiver;
     this.loop = loop;
     this.settings = settings;

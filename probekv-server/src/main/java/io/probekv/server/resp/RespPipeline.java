@@ -9,6 +9,7 @@ import io.probekv.resp.attempt.SessionAccess;
 import io.probekv.resp.scheduling.RespService;
 import io.probekv.server.feed.FeedReads;
 import io.probekv.server.loop.ServerLoop;
+import io.probekv.server.loop.TurnLoop;
 import io.probekv.server.net.LoopContext;
 import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ public final class RespPipeline {
   /**
    * Returns the loop's receiver: it handles token messages, and passes the rest to {@code node}.
    */
-  public ServerLoop.MessageHandler attachNode(Node node) {
+  public TurnLoop.MessageHandler attachNode(Node node) {
     this.node = node;
     service.setRouter(node.getRouter());
     startGate.scheduleOpening(context.getLoop());

@@ -187,22 +187,45 @@ public final class Authenticator implements PasswordVerifier {
         watcher == null ? null : getCredentials().clientContext().context());
   }
 
-  /** Makes an accepted connection use TLS, if the server does. */
-  public void secureChannel(Channel channel) {
+  /**
+   * Makes an accepted connection use TLS, if the server does. The client may have any key, unless
+   * {@code requiresCommonKeys}.
+   */
+  public void secureChannel(Channel channel, boolean requiresCommonKeys) {
     if (watcher != null) {
-      TlsHandler handler =
-          new TlsHandler(getCredentials().acceptContext().newEngine(channel.alloc()));
-      String address = formatAddress(channel);
-      handler
-          .handshakeFuture()
-          .addListener(
-              handshake -> {
-                if (handshake.cause() instanceof SSLHandshakeException) {
-                  recordFailedLogin("", address, "the TLS handshake failed");
-                }
-              });
-      channel.pipeline().addFirst(handler);
+      channel.pipeline().addFirst(createTlsHandler(channel, requiresCommonKeys));
     }
+  }
+
+  /**
+   * Like {@link #secureChannel}, for a client that may announce {@link
+   * io.probekv.transport.CommonKeys}. Nothing may be written to {@code channel} before its first
+   * input.
+   */
+  public void secureChannelOnHello(Channel channel) {
+    if (watcher != null) {
+      channel
+          .pipeline()
+          .addFirst(
+              new TlsProviderSelector(hasCommonKeys -> createTlsHandler(channel, hasCommonKeys)));
+    }
+  }
+
+  private SslHandler createTlsHandler(Channel channel, boolean hasCommonKeys) {
+    ServerCredentials credentials = getCredentials();
+    SslContext context =
+        hasCommonKeys ? credentials.nativeAcceptContext() : credentials.acceptContext();
+    TlsHandler handler = new TlsHandler(context.newEngine(channel.alloc()));
+    String address = formatAddress(channel);
+    handler
+        .handshakeFuture()
+        .addListener(
+            handshake -> {
+              if (handshake.cause() instanceof SSLHandshakeException) {
+                recordFailedLogin("", address, "the TLS handshake failed");
+              }
+            });
+    return handler;
   }
 
   /** Returns the role of {@link #findGrant}, or null. */

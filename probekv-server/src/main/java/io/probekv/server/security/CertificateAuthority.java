@@ -91,7 +91,10 @@ final class CertificateAuthority {
 
   /** The certificate lacks the server purpose, so no TLS client accepts it from a server. */
   Credential issueUser(String name) throws IOException {
-    KeyPair keys = generateKeys();
+    return issueUser(name, generateKeys());
+  }
+
+  Credential issueUser(String name, KeyPair keys) throws IOException {
     return signCertificate(
         createLeafBuilder(
             "OU=user,CN=" + name, keys, CERTIFICATE_VALIDITY, KeyPurposeId.id_kp_clientAuth),

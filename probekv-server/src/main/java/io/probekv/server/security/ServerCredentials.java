@@ -9,21 +9,17 @@ import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.probekv.core.auth.Role;
 import io.probekv.transport.ClientTls;
+import io.probekv.transport.CommonKeys;
 import io.probekv.transport.PemFiles;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.Principal;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.security.interfaces.ECPublicKey;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The certificates and the key in a server's {@code --tls-dir} at one time.
  *
+ * @param acceptContext for clients with any key
+ * @param nativeAcceptContext for clients with {@link CommonKeys}. It uses BoringSSL if this
+ *     server's keys are common too, and the platform has the library.
  * @param dialContext for connections to peers
  * @param clientContext for the server's requests through the client library
  * @param expirySeconds the Unix time at which the server's certificate or one of its issuers
@@ -38,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ServerCredentials(
     SslContext acceptContext,
+    SslContext nativeAcceptContext,
     SslContext dialContext,
     JdkSslContext clientContext,
     List<X509Certificate> chain,
@@ -45,10 +45,8 @@ record ServerCredentials(
     long expirySeconds) {
   static ServerCredentials loadFrom(Path directory) throws IOException {
     Path certificateFile = directory.resolve("tls.crt");
-    Path keyFile = directory.resolve("tls.key");
-    Path authorityFile = directory.resolve("ca.crt");
-    List<X509Certificate> chain = readCertificates(certificateFile);
-    List<X509Certificate> authorities = readCertificates(authorityFile);
+    List<X509Certificate> chain = PemFiles.readCertificates(certificateFile);
+    List<X509Certificate> authorities = PemFiles.readCertificates(directory.resolve("ca.crt"));
     X509Certificate issuer = findIssuer(chain, authorities);
     long expiryMs = getExpiryMs(Objects.requireNonNullElse(issuer, authorities.get(0)));
     // Certificates beyond a trusted authority, such as a cross-signed root, are not verified.
@@ -59,21 +57,29 @@ record ServerCredentials(
       }
     }
     JdkSslContext clientContext = ClientTls.loadContext(directory);
-    requireMatchingKey(certificateFile, keyFile);
-    SslProvider provider = selectProvider(chain, authorities);
+    requireMatchingKey(certificateFile, directory.resolve("tls.key"));
+    SslContext acceptContext = createAcceptContext(directory, SslProvider.JDK);
+    boolean usesNativeTls = CommonKeys.areUsedBy(directory) && OpenSsl.isAvailable();
     return new ServerCredentials(
-        SslContextBuilder.forServer(
-                PemFiles.openStream(certificateFile), PemFiles.openStream(keyFile))
-            .sslProvider(provider)
-            .trustManager(PemFiles.openStream(authorityFile))
-            .clientAuth(ClientAuth.OPTIONAL)
-            .protocols("TLSv1.3")
-            .build(),
-        ClientTls.createContext(directory, provider),
+        acceptContext,
+        usesNativeTls ? createAcceptContext(directory, SslProvider.OPENSSL) : acceptContext,
+        usesNativeTls ? ClientTls.loadNativeContext(directory) : clientContext,
         clientContext,
         chain,
         authorities,
         expiryMs / 1000);
+  }
+
+  private static SslContext createAcceptContext(Path directory, SslProvider provider)
+      throws IOException {
+    return SslContextBuilder.forServer(
+            PemFiles.openStream(directory.resolve("tls.crt")),
+            PemFiles.openStream(directory.resolve("tls.key")))
+        .sslProvider(provider)
+        .trustManager(PemFiles.openStream(directory.resolve("ca.crt")))
+        .clientAuth(ClientAuth.OPTIONAL)
+        .protocols("TLSv1.3")
+        .build();
   }
 
   private static long getExpiryMs(X509Certificate certificate) {
@@ -93,7 +99,7 @@ record ServerCredentials(
         .equals(Role.SERVER.getLabel())) {
       return "tls.crt is not a server's certificate: its subject lacks OU=server";
     }
-    String failure = TrialHandshake.findFailure(clientContext, acceptContext, host);
+    String failure = TrialHandshake.findFailure(clientContext, nativeAcceptContext, host);
     return failure == null
         ? null
         : "ca.crt does not verify tls.crt for host " + host + ": " + failure;
@@ -109,7 +115,7 @@ record ServerCredentials(
   /** Returns whether {@code file} holds a certificate that none of the authorities issued. */
   boolean isForeignCertificate(Path file) {
     try {
-      return findIssuer(readCertificates(file), authorities) == null;
+      return findIssuer(PemFiles.readCertificates(file), authorities) == null;
     } catch (IOException notACertificate) {
       return false;
     }
@@ -129,23 +135,6 @@ record ServerCredentials(
     }
   }
 
-  /**
-   * Prefers BoringSSL, whose records and handshakes take a fraction of the JDK's CPU time. It lacks
-   * the JDK's rarer signature algorithms, and has no library for some platforms.
-   */
-  private static SslProvider selectProvider(
-      List<X509Certificate> chain, List<X509Certificate> authorities) {
-    boolean hasCommonKeys =
-        Stream.concat(chain.stream(), authorities.stream())
-            .map(X509Certificate::getPublicKey)
-            .allMatch(
-                key ->
-                    key instanceof ECPublicKey curve
-                        ? curve.getParams().getOrder().bitLength() <= 384
-                        : key.getAlgorithm().equals("RSA"));
-    return hasCommonKeys && OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
-  }
-
   /** Returns the one of {@code authorities} that signed a certificate of {@code chain}, or null. */
   private static @Nullable X509Certificate findIssuer(
       List<X509Certificate> chain, List<X509Certificate> authorities) {
@@ -162,21 +151,6 @@ record ServerCredentials(
       return true;
     } catch (GeneralSecurityException e) {
       return false;
-    }
-  }
-
-  private static List<X509Certificate> readCertificates(Path file) throws IOException {
-    try (InputStream input = PemFiles.openStream(file)) {
-      List<X509Certificate> certificates =
-          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
-              .map(X509Certificate.class::cast)
-              .toList();
-      if (certificates.isEmpty()) {
-        throw new IOException(file + " contains no certificate");
-      }
-      return certificates;
-    } catch (CertificateException e) {
-      throw new IOException(file + " is not a PEM certificate", e);
     }
   }
 

@@ -27,16 +27,20 @@ final class TrialHandshake {
     EmbeddedChannel client = new EmbeddedChannel(dialer);
     EmbeddedChannel server = new EmbeddedChannel(acceptor);
     try {
-      while (!client.outboundMessages().isEmpty()) {
-        transferRecords(client, server);
-        transferRecords(server, client);
-      }
+      exchangeRecords(client, server);
       return acceptor.handshakeFuture().isSuccess() ? null : "the handshake did not finish";
     } catch (DecoderException e) {
       return String.valueOf(getRootCause(e).getMessage());
     } finally {
       client.finishAndReleaseAll();
       server.finishAndReleaseAll();
+    }
+  }
+
+  static void exchangeRecords(EmbeddedChannel client, EmbeddedChannel server) {
+    while (!client.outboundMessages().isEmpty()) {
+      transferRecords(client, server);
+      transferRecords(server, client);
     }
   }
 

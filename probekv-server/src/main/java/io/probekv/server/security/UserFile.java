@@ -33,7 +33,7 @@ final class UserFile {
    * Starts a line with attributes. Release 1.1.0 takes it for a comment and refuses the user.
    * Without it, that release would refuse the file, and keep the user's earlier rights.
    */
-  private static final String ATTRIBUTES_MARKER = "#since-1.2";
+  private static final String ATTRIBUTES_MARKER = "#since-2.0";
 
   /** A pattern may contain '#', so a comment after attributes needs a space before it. */
   private static final Pattern USER_LINE =

@@ -118,6 +118,11 @@ final class RoundDriver extends StandbyWorker {
 
   /** Returns null if nothing is to be done. */
   private @Nullable StandbyControl computeNextControl(StandbyControl control) {
+    StandbyControl.Settings settings = control.settings();
+    if (sourceTasks.hasVerifiedSource(settings.proposedSource())) {
+      return control.withSettings(
+          new StandbyControl.Settings(settings.proposedSource(), settings.goal()));
+    }
     StandbyControl.Plan plan = control.plan() != null ? control.plan() : sourceTasks.findPlan();
     StandbyControl.Progress previous = control.progress();
     StandbyControl.Progress progress =

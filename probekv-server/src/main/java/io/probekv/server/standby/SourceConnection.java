@@ -4,6 +4,7 @@ import io.probekv.client.ProbeKvClient;
 import io.probekv.protocol.control.StandbyControl;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One server's client of the primary, which its workers share. */
@@ -39,6 +40,19 @@ final class SourceConnection {
       client = connector.connect(addresses, clusterId);
     }
     return client.thenApply(connected -> requireCluster(connected, clusterId));
+  }
+
+  /** Calls the primary of {@code control} at its proposed source, with a client of its own. */
+  <T> CompletableFuture<T> callProposedSource(
+      StandbyControl control, Function<ProbeKvClient, CompletableFuture<T>> call) {
+    long clusterId = control.getPlan().sourceClusterId();
+    return connector
+        .connect(control.settings().proposedSource(), clusterId)
+        .thenCompose(
+            connected ->
+                CompletableFuture.completedFuture(connected)
+                    .thenCompose(unused -> call.apply(requireCluster(connected, clusterId)))
+                    .whenComplete((result, error) -> connected.close()));
   }
 
   void close() {

@@ -20,6 +20,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the {@link RoundDriver} asks of the primary. No round waits for it. */
@@ -51,14 +52,17 @@ final class SourceTasks {
         long intervalMicros,
         Function<ProbeKvClient, CompletableFuture<T>> call,
         Consumer<T> onResult) {
+      runIfDue(intervalMicros, () -> worker.callSource(call).thenAccept(onResult));
+    }
+
+    void runIfDue(long intervalMicros, Supplier<CompletableFuture<?>> start) {
       if (getNowMicros() < nextStartMicros) {
         return;
       }
       nextStartMicros = Long.MAX_VALUE;
       var unused =
-          worker
-              .callSource(call)
-              .thenAccept(onResult)
+          start
+              .get()
               .whenComplete(
                   (result, failure) -> {
                     error = failure;
@@ -85,6 +89,11 @@ final class SourceTasks {
   private final Task snapshotDeletion = new Task();
   private final Task fencing = new Task();
   private final Task leaseRelease = new Task();
+  private Task sourceCheck = new Task();
+
+  /** The proposed source that {@link #sourceCheck} is for. */
+  private String checkedSource = "";
+
   private StandbyControl.@Nullable Plan plan;
   private @Nullable Task reportedTask;
   private OptionalLong offsetMicros = OptionalLong.empty();
@@ -111,6 +120,11 @@ final class SourceTasks {
 
   long getFenceTimestamp() {
     return fenceTimestamp;
+  }
+
+  /** Returns whether the primary has answered at {@code proposedSource}. */
+  boolean hasVerifiedSource(String proposedSource) {
+    return proposedSource.equals(checkedSource) && sourceCheck.hasSucceeded;
   }
 
   boolean isSourceUnreachable() {
@@ -148,6 +162,19 @@ final class SourceTasks {
       if (control.settings().goal() == StandbyControl.Goal.PROMOTE && !isBroken) {
         fenceSource();
       }
+      checkProposedSource(control.settings().proposedSource());
+    }
+  }
+
+  private void checkProposedSource(String proposedSource) {
+    if (!proposedSource.equals(checkedSource)) {
+      checkedSource = proposedSource;
+      sourceCheck = new Task();
+    }
+    if (!proposedSource.isEmpty()) {
+      reportedTask = sourceCheck;
+      sourceCheck.runIfDue(
+          RETRY_INTERVAL_MICROS, () -> worker.callProposedSource(SourceTasks::readState));
     }
   }
 
@@ -247,6 +274,12 @@ final class SourceTasks {
 
   private void recordFence(List<ShardResult> results) {
     unansweredMicros = 0;
+    // A fence would end the restore with partial data. A promoted standby has no other choice.
+    if (!worker.getControl().isPromoted()
+        && results.stream().allMatch(result -> result.mode().kind() == WriteMode.Kind.RESTORING)) {
+      throw new IllegalStateException(
+          "the promotion waits for the primary's incomplete restore; finish it, or end it with 'restore --cancel'");
+    }
     for (ShardResult result : results) {
       WriteMode mode = result.mode();
       if (mode.kind() != WriteMode.Kind.FENCED) {

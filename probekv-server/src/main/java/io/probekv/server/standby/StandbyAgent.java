@@ -38,14 +38,14 @@ public final class StandbyAgent {
   }
 
   /** {@code partitionIndex} is that of a puller, or {@link StandbyRequest.Report#DRIVER}. */
-  private record Duty(long standbyId, int partitionIndex) {}
+  private record Assignment(long standbyId, int partitionIndex) {}
 
   private final Supplier<CompletableFuture<ProbeKvClient>> getLocalClient;
-  private final Map<Integer, List<Duty>> dutiesByLoop = new ConcurrentSkipListMap<>();
+  private final Map<Integer, List<Assignment>> assignmentsByLoop = new ConcurrentSkipListMap<>();
 
   // These are used on the loop of the local client.
   private final SourceConnection source;
-  private final Map<Duty, StandbyWorker> workers = new LinkedHashMap<>();
+  private final Map<Assignment, StandbyWorker> workers = new LinkedHashMap<>();
 
   private volatile @Nullable StandbyWorker driver;
 
@@ -81,15 +81,15 @@ public final class StandbyAgent {
   /** Follows the leaderships of {@code host} until its loop stops. Is called on that loop. */
   public void watchShards(Loop loop, ShardHost host) {
     loop.schedule(SCAN_INTERVAL_MS, () -> watchShards(loop, host));
-    List<Duty> duties = new ArrayList<>(0);
+    List<Assignment> assignments = new ArrayList<>(0);
     for (Shard shard : host.getShards()) {
       StandbyControl control = shard.isLeader() ? shard.findStandby() : null;
       if (control != null) {
-        addDuties(shard.getFirstSlot(), control, duties);
+        addAssignments(shard.getFirstSlot(), control, assignments);
       }
     }
-    List<Duty> previous = dutiesByLoop.put(loop.getLoopIndex(), duties);
-    if (!duties.isEmpty() || (previous != null && !previous.isEmpty())) {
+    List<Assignment> previous = assignmentsByLoop.put(loop.getLoopIndex(), assignments);
+    if (!assignments.isEmpty() || (previous != null && !previous.isEmpty())) {
       var unused =
           getLocalClient
               .get()
@@ -99,27 +99,30 @@ public final class StandbyAgent {
     }
   }
 
-  private static void addDuties(int firstSlot, StandbyControl control, List<Duty> duties) {
+  private static void addAssignments(
+      int firstSlot, StandbyControl control, List<Assignment> assignments) {
     if (firstSlot == 0 && control.getPhase() != StandbyControl.Phase.DETACHED) {
-      duties.add(new Duty(control.id(), StandbyRequest.Report.DRIVER));
+      assignments.add(new Assignment(control.id(), StandbyRequest.Report.DRIVER));
     }
     int partitionIndex =
         control.plan() == null ? -1 : control.getPlan().pullerSlots().indexOf(firstSlot);
     if (partitionIndex >= 0 && !control.isPromoted()) {
-      duties.add(new Duty(control.id(), partitionIndex));
+      assignments.add(new Assignment(control.id(), partitionIndex));
     }
   }
 
   private void updateWorkers(ProbeKvClient client) {
-    List<Duty> duties = dutiesByLoop.values().stream().flatMap(List::stream).toList();
-    for (Duty duty : List.copyOf(workers.keySet())) {
-      if (!duties.contains(duty)) {
-        Objects.requireNonNull(workers.remove(duty)).stop();
+    List<Assignment> assignments =
+        assignmentsByLoop.values().stream().flatMap(List::stream).toList();
+    for (Assignment assignment : List.copyOf(workers.keySet())) {
+      if (!assignments.contains(assignment)) {
+        Objects.requireNonNull(workers.remove(assignment)).stop();
       }
     }
     StandbyWorker currentDriver = null;
-    for (Duty duty : duties) {
-      StandbyWorker worker = workers.computeIfAbsent(duty, unused -> startWorker(client, duty));
+    for (Assignment assignment : assignments) {
+      StandbyWorker worker =
+          workers.computeIfAbsent(assignment, unused -> startWorker(client, assignment));
       currentDriver = worker instanceof RoundDriver ? worker : currentDriver;
     }
     driver = currentDriver;
@@ -128,12 +131,12 @@ public final class StandbyAgent {
     }
   }
 
-  private StandbyWorker startWorker(ProbeKvClient client, Duty duty) {
+  private StandbyWorker startWorker(ProbeKvClient client, Assignment assignment) {
     ShardControl shards = ShardControl.of(client);
     StandbyWorker worker =
-        duty.partitionIndex() == StandbyRequest.Report.DRIVER
-            ? new RoundDriver(shards, source, duty.standbyId())
-            : new Puller(shards, source, duty.standbyId(), duty.partitionIndex());
+        assignment.partitionIndex() == StandbyRequest.Report.DRIVER
+            ? new RoundDriver(shards, source, assignment.standbyId())
+            : new Puller(shards, source, assignment.standbyId(), assignment.partitionIndex());
     worker.start();
     return worker;
   }

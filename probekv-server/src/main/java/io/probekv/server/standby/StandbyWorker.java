@@ -111,6 +111,12 @@ abstract class StandbyWorker {
     return moveToLoop(source.getClient(getControl()).thenCompose(call));
   }
 
+  /** Like {@link #callSource}, at the proposed source. */
+  final <T> CompletableFuture<T> callProposedSource(
+      Function<ProbeKvClient, CompletableFuture<T>> call) {
+    return moveToLoop(source.callProposedSource(getControl(), call));
+  }
+
   final <T> CompletableFuture<T> moveToLoop(CompletableFuture<T> future) {
     return future.whenCompleteAsync((result, error) -> {}, transport::execute);
   }

@@ -39,8 +39,8 @@ final class BackgroundWriteLimiter {
   private static final double MAX_TRASH_RATIO = 1;
 
   private static final double AVERAGING_SECONDS = 3;
-  private static final long MAX_QUIET_BYTES_PER_SECOND = 4 << 20;
-  private static final Duration MIN_QUIET_DURATION = Duration.ofMinutes(5);
+  private static final long MAX_IDLE_BYTES_PER_SECOND = 4 << 20;
+  private static final Duration MIN_IDLE_DURATION = Duration.ofMinutes(5);
 
   private final RateLimiter limiter;
   private final SstFileManager fileManager;
@@ -71,7 +71,7 @@ final class BackgroundWriteLimiter {
       return new SstFileManager(
           Env.getDefault(), null, MIN_BYTES_PER_SECOND, MAX_TRASH_RATIO, DELETION_STEP_BYTES);
     } catch (RocksDBException e) {
-      throw RocksDatabase.convertError(e);
+      throw RocksErrors.convertError(e);
     }
   }
 
@@ -99,7 +99,7 @@ final class BackgroundWriteLimiter {
     double inputRate = input.updateRate(nowNanos - updatedAtNanos);
     double dataRate = dataInput.updateRate(nowNanos - updatedAtNanos);
     updatedAtNanos = nowNanos;
-    if (inputRate > MAX_QUIET_BYTES_PER_SECOND) {
+    if (inputRate > MAX_IDLE_BYTES_PER_SECOND) {
       busyAtNanos = nowNanos;
     }
     double share =
@@ -134,8 +134,8 @@ final class BackgroundWriteLimiter {
   }
 
   /** Returns whether the store has had few writes for minutes. */
-  synchronized boolean isQuiet() {
-    return updatedAtNanos - busyAtNanos > MIN_QUIET_DURATION.toNanos();
+  synchronized boolean isIdle() {
+    return updatedAtNanos - busyAtNanos > MIN_IDLE_DURATION.toNanos();
   }
 
   /** Until {@link #endFlush}, the limit ignores congestion. An urgent flush has no limit at all. */

@@ -140,7 +140,7 @@ final class BatchWriter {
     @Override
     public void deleteRange(KeyRange range) {
       if (range.start()[0] != StoreKeys.METADATA_PREFIX && !range.isEmpty()) {
-        deletedBytes += database.estimateFileBytes(range);
+        deletedBytes += database.getFileSet().estimateFileBytes(range);
       }
       target.deleteRange(range);
     }

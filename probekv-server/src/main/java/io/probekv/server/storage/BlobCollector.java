@@ -64,7 +64,8 @@ final class BlobCollector implements AutoCloseable {
       hasSteadyOptions = false;
       // A lone file is in no fraction below 1.
       if (setOptions(garbageBytes >= totalBytes * 0.75 ? 1 : COLLECTED_FRACTION)) {
-        var unused = database.compactMetadataRange(RocksDatabase.ALL_METADATA, compaction);
+        var unused =
+            database.getFileSet().compactMetadataRange(RocksDatabase.ALL_METADATA, compaction);
       }
     }
     hasSteadyOptions = hasSteadyOptions || setOptions(0);
@@ -74,12 +75,14 @@ final class BlobCollector implements AutoCloseable {
 
   /** Returns false if the disk is full. */
   private boolean setOptions(double collectedFraction) {
-    return database.setMetadataOptions(
-        MutableColumnFamilyOptions.builder()
-            .setEnableBlobFiles(true)
-            .setMinBlobSize(MIN_BLOB_BYTES)
-            .setEnableBlobGarbageCollection(collectedFraction > 0)
-            .setBlobGarbageCollectionAgeCutoff(collectedFraction)
-            .build());
+    return database
+        .getFileSet()
+        .setMetadataOptions(
+            MutableColumnFamilyOptions.builder()
+                .setEnableBlobFiles(true)
+                .setMinBlobSize(MIN_BLOB_BYTES)
+                .setEnableBlobGarbageCollection(collectedFraction > 0)
+                .setBlobGarbageCollectionAgeCutoff(collectedFraction)
+                .build());
   }
 }

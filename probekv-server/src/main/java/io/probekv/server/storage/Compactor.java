@@ -32,7 +32,7 @@ final class Compactor implements AutoCloseable {
   private static final double MAX_GARBAGE_FRACTION = 0.5;
 
   /** With few writes, rewriting costs little, and fewer runs make reads faster. */
-  private static final double QUIET_GROWTH_FACTOR = 3;
+  private static final double IDLE_GROWTH_FACTOR = 3;
 
   private static final double URGENT_GROWTH_FACTOR = 1.5;
 
@@ -154,12 +154,12 @@ final class Compactor implements AutoCloseable {
         .updateLimit(
             urgency * Math.min(1, urgency), diskSpace.isLow() ? 0 : planner.freeDiskBytes() / 4);
     if (System.nanoTime() - nextMergeNanos >= 0) {
-      long oldestSequence = database.readOldestSnapshotSequence();
+      long oldestSequence = database.getFileSet().readOldestSnapshotSequence();
       long garbageBytes = estimateGarbageBytes(runs, oldestSequence);
       boolean skipsTiers =
           System.nanoTime() - expiryEndNanos < 0
               && planner.shouldSkipTiers(garbageBytes)
-              && !database.getLimiter().isQuiet();
+              && !database.getLimiter().isIdle();
       if (jobs.isEmpty()) {
         startFullMergeIfDue(
             planner, oldestSequence, garbageBytes, skipsTiers && runCount >= untieredRunLimit);
@@ -174,13 +174,13 @@ final class Compactor implements AutoCloseable {
   }
 
   private MergePlanner createPlanner() {
-    List<SortedRun> runs = database.listSortedRuns();
+    List<SortedRun> runs = database.getFileSet().listSortedRuns();
     int deepestLevel = runs.isEmpty() ? 0 : runs.get(runs.size() - 1).level();
     return new MergePlanner(runs, Math.max(maxLevel, deepestLevel), diskSpace.getFreeBytes());
   }
 
   private void startTierMergeIfDue(MergePlanner planner, double urgency) {
-    double factor = database.getLimiter().isQuiet() ? QUIET_GROWTH_FACTOR : growthFactor;
+    double factor = database.getLimiter().isIdle() ? IDLE_GROWTH_FACTOR : growthFactor;
     RunMerge merge =
         planner.planTierMerge(
             factor + urgency * (URGENT_GROWTH_FACTOR - factor),
@@ -196,7 +196,7 @@ final class Compactor implements AutoCloseable {
     Reclaim reclaim = reclaims.peek();
     if (reclaim != null && reclaim.sequence() <= oldestSequence) {
       Runnable onComplete = () -> reclaims.remove().onReclaimed().run();
-      if (database.isWorthCompacting(reclaim.range())) {
+      if (database.getFileSet().hasReclaimableSpace(reclaim.range())) {
         startFullMerge(planner, reclaim.range(), 0, onComplete);
       } else {
         onComplete.run();
@@ -207,9 +207,7 @@ final class Compactor implements AutoCloseable {
     // Garbage may take as much space as the live data, but only if the disk has it to spare.
     long thresholdBytes =
         Math.min(
-            database.getLimiter().isQuiet()
-                ? totalBytes / 5
-                : (long) (garbageFraction * totalBytes),
+            database.getLimiter().isIdle() ? totalBytes / 5 : (long) (garbageFraction * totalBytes),
             planner.freeDiskBytes() / 2);
     if ((hasTooManyRuns
             || garbageBytes
@@ -294,8 +292,10 @@ final class Compactor implements AutoCloseable {
           runCount >= URGENT_RUN_COUNT || diskSpace.isLow(),
           () -> {
             OptionalLong outputBytes =
-                database.compactFiles(
-                    step.fileNames(), job.merge().outputLevel, job.merge().outputFileBytes);
+                database
+                    .getFileSet()
+                    .compactFiles(
+                        step.fileNames(), job.merge().outputLevel, job.merge().outputFileBytes);
             thread.execute(() -> finishStep(job, step, outputBytes));
           });
     }

@@ -51,7 +51,7 @@ final class KeyFilter {
     long expectedKeyCount;
     long keyCount;
     long freeCapacity;
-    boolean isOverfilled;
+    boolean isOverCapacity;
   }
 
   /** The newest version of each section, which lacks keys until its rebuild is complete. */
@@ -168,8 +168,8 @@ final class KeyFilter {
   }
 
   /** Returns whether the section has lacked the memory to grow. */
-  synchronized boolean isOverfilled(int index) {
-    return sections.get(index).isOverfilled;
+  synchronized boolean isOverCapacity(int index) {
+    return sections.get(index).isOverCapacity;
   }
 
   synchronized long getAllocatedBytes() {
@@ -248,7 +248,7 @@ final class KeyFilter {
             : 2L * filters[filters.length - 1].length;
     section.freeCapacity = pageCount * pageBytes / BYTES_PER_KEY;
     if (filters.length > 0 && pageCount > availableCount) {
-      section.isOverfilled = true;
+      section.isOverCapacity = true;
       return;
     }
     ByteBuffer[] pages = new ByteBuffer[(int) pageCount];

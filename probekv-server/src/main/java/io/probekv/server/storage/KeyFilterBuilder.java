@@ -66,7 +66,7 @@ final class KeyFilterBuilder implements AutoCloseable {
     this.writerThread = writerThread;
     this.onGarbageFound = onGarbageFound;
     adder = filter.new Adder();
-    List<SortedRun> runs = database.listSortedRuns();
+    List<SortedRun> runs = database.getFileSet().listSortedRuns();
     initialFileBytes = SortedRun.sumSizes(runs);
     initialEntryCount =
         runs.stream()
@@ -145,7 +145,7 @@ final class KeyFilterBuilder implements AutoCloseable {
       int index = lastCheckedIndex;
       int filterCount = filter.getFilterCount(index);
       long keyCount = filter.getKeyCount(index);
-      if ((filterCount > 1 || filter.isOverfilled(index))
+      if ((filterCount > 1 || filter.isOverCapacity(index))
           && keyCount > STALE_FACTOR * scannedKeyCounts[index]) {
         long liveCount = Math.min(keyCount, estimateKeyCount(index));
         if (filterCount > MAX_FILTER_COUNT || keyCount > STALE_FACTOR * liveCount) {
@@ -177,7 +177,7 @@ final class KeyFilterBuilder implements AutoCloseable {
   private long estimateKeyCount(int index) {
     long keyCount = 0;
     long fileBytes = 0;
-    for (SortedRun run : database.listSortedRuns()) {
+    for (SortedRun run : database.getFileSet().listSortedRuns()) {
       for (SortedRun.TableFile file : run.files()) {
         keyCount += file.entryCount() - 2 * file.deletionCount();
         fileBytes += file.sizeBytes();
@@ -186,7 +186,8 @@ final class KeyFilterBuilder implements AutoCloseable {
     if (keyCount <= 0) {
       return 0;
     }
-    long rangeBytes = listRanges(index).stream().mapToLong(database::estimateFileBytes).sum();
+    long rangeBytes =
+        listRanges(index).stream().mapToLong(database.getFileSet()::estimateFileBytes).sum();
     return (long) ((double) keyCount / fileBytes * rangeBytes);
   }
 

@@ -105,10 +105,10 @@ final class RangeReclaimer implements AutoCloseable {
 
   /** Returns false if the disk has too little space. */
   private boolean tryCompact(KeyRange range, Runnable onReclaimed) {
-    if (!database.isWorthCompacting(range)) {
+    if (!database.getFileSet().hasReclaimableSpace(range)) {
       onReclaimed.run();
     } else if (range.start()[0] == StoreKeys.METADATA_PREFIX) {
-      if (!database.compactMetadataRange(range, options)) {
+      if (!database.getFileSet().compactMetadataRange(range, options)) {
         return false;
       }
       onReclaimed.run();

@@ -1,20 +1,16 @@
 package io.probekv.server.storage;
 
-import io.probekv.core.storage.DamagedStorageException;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import io.probekv.core.stripe.StoredCounters;
 import io.probekv.protocol.cluster.ShardSize;
-import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
@@ -23,24 +19,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.CompactRangeOptions;
-import org.rocksdb.CompactionOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.LevelMetaData;
-import org.rocksdb.LiveFileMetaData;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.NativeLibraryLoader;
-import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
-import org.rocksdb.SstFileMetaData;
-import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 
 /**
@@ -53,11 +40,7 @@ final class RocksDatabase implements AutoCloseable {
   private static final int KEYS_PER_CLOCK_READ = 64;
   static final KeyRange ALL_METADATA = KeyRange.ofPrefix(new byte[] {StoreKeys.METADATA_PREFIX});
 
-  private static final long MIN_RECLAIMED_BYTES = 256 << 10;
   private static final long MAX_STALL_DELAY_MS = 1000;
-
-  /** A result that is valid while RocksDB's files are at {@code version}. */
-  private record Listing<T>(long version, T result) {}
 
   private final Path directory;
   private final RocksOptions options;
@@ -68,9 +51,8 @@ final class RocksDatabase implements AutoCloseable {
   private final ColumnFamilyHandle dataFamily;
   private final EmptyRanges emptyRanges = new EmptyRanges();
   private final RangeScanner scanner;
+  private final RocksFileSet fileSet;
   private final ReadOptions latestReadOptions = new ReadOptions();
-  private volatile Listing<List<SortedRun>> sortedRuns = new Listing<>(-1, List.of());
-  private volatile Listing<Long> durableSequence = new Listing<>(-1, 0L);
 
   /** While a file waits for its ingestion, {@link EmptyRanges} must count its batch as open. */
   private volatile boolean isFileStaged;
@@ -93,11 +75,12 @@ final class RocksDatabase implements AutoCloseable {
               handles);
     } catch (RocksDBException e) {
       latestReadOptions.close();
-      throw convertError(e);
+      throw RocksErrors.convertError(e);
     }
     metadataFamily = handles.get(0);
     dataFamily = handles.get(1);
     scanner = new RangeScanner(database, emptyRanges);
+    fileSet = new RocksFileSet(this, database, metadataFamily, dataFamily);
   }
 
   /**
@@ -122,6 +105,10 @@ final class RocksDatabase implements AutoCloseable {
 
   Path getDirectory() {
     return directory;
+  }
+
+  RocksFileSet getFileSet() {
+    return fileSet;
   }
 
   BackgroundWriteLimiter getLimiter() {
@@ -166,7 +153,7 @@ final class RocksDatabase implements AutoCloseable {
       iterator.status();
       return null;
     } catch (RocksDBException e) {
-      throw convertError(e);
+      throw RocksErrors.convertError(e);
     }
   }
 
@@ -196,7 +183,7 @@ final class RocksDatabase implements AutoCloseable {
       }
       return true;
     } catch (RocksDBException e) {
-      rethrowUnlessFull(e);
+      RocksErrors.rethrowUnlessFull(e);
       return false;
     }
   }
@@ -207,7 +194,7 @@ final class RocksDatabase implements AutoCloseable {
       database.write(options.write, batch);
       return true;
     } catch (RocksDBException e) {
-      if (!isIncomplete(e)) {
+      if (!RocksErrors.isIncomplete(e)) {
         throw e;
       }
       return false;
@@ -237,7 +224,7 @@ final class RocksDatabase implements AutoCloseable {
       database.flush(flushOptions, List.of(metadataFamily, dataFamily));
       return true;
     } catch (RocksDBException e) {
-      rethrowUnlessFull(e);
+      RocksErrors.rethrowUnlessFull(e);
       return false;
     } finally {
       limiter.endFlush(isUrgent);
@@ -255,7 +242,7 @@ final class RocksDatabase implements AutoCloseable {
       writer.writeFile(file, content);
       return true;
     } catch (RocksDBException e) {
-      rethrowUnlessFull(e);
+      RocksErrors.rethrowUnlessFull(e);
       return false;
     }
   }
@@ -274,138 +261,16 @@ final class RocksDatabase implements AutoCloseable {
       emptyRanges.closeBatch();
       return true;
     } catch (RocksDBException e) {
-      rethrowUnlessFull(e);
+      RocksErrors.rethrowUnlessFull(e);
       return false;
     } finally {
       database.releaseSnapshot(snapshot);
     }
   }
 
-  boolean isWorthCompacting(KeyRange range) {
-    // The estimate omits blob files.
-    return estimateFileBytes(range) >= MIN_RECLAIMED_BYTES
-        || (range.start()[0] == StoreKeys.METADATA_PREFIX
-            && readProperty("rocksdb.live-blob-file-size") >= MIN_RECLAIMED_BYTES);
-  }
-
-  /** Returns false if the disk is full. */
-  boolean setMetadataOptions(MutableColumnFamilyOptions changes) {
-    try {
-      database.setOptions(metadataFamily, changes);
-      return true;
-    } catch (RocksDBException e) {
-      // A failure to save the options may lack the cause's code.
-      if (!String.valueOf(e.getMessage()).contains("No space left")) {
-        rethrowUnlessFull(e);
-      }
-      return false;
-    }
-  }
-
-  List<Path> listBlobFiles() {
-    try {
-      return BlobFiles.listFiles(database, getDirectory());
-    } catch (RocksDBException e) {
-      throw convertError(e);
-    }
-  }
-
-  /** Returns false if the disk has too little space, or if {@code compaction} is cancelled. */
-  boolean compactMetadataRange(KeyRange range, CompactRangeOptions compaction) {
-    try {
-      database.compactRange(metadataFamily, range.start(), range.end(), compaction);
-      return true;
-    } catch (RocksDBException e) {
-      if (!compaction.canceled()) {
-        rethrowUnlessDeferred(e);
-      }
-      return false;
-    }
-  }
-
-  /**
-   * Merges table files of users' keys on this thread, and returns the size of the result. That is
-   * empty if the disk has too little space, the files are in use, or the store is closing.
-   */
-  OptionalLong compactFiles(List<String> fileNames, int outputLevel, long outputFileBytes) {
-    try (CompactionOptions compaction =
-        new CompactionOptions().setOutputFileSizeLimit(outputFileBytes)) {
-      return OptionalLong.of(
-          database.compactFiles(compaction, dataFamily, fileNames, outputLevel, 0, null).stream()
-              .mapToLong(path -> new File(path).length())
-              .sum());
-    } catch (RocksDBException e) {
-      if (!hasCode(e, Status.Code.Aborted) && !hasCode(e, Status.Code.ShutdownInProgress)) {
-        rethrowUnlessDeferred(e);
-      }
-      return OptionalLong.empty();
-    }
-  }
-
   /** Flushes the memtables, and then ends all flushes and compactions for good. */
   void cancelBackgroundWork() {
     database.cancelAllBackgroundWork(true);
-  }
-
-  /** Returns the runs of users' keys, from the newest to the oldest. */
-  List<SortedRun> listSortedRuns() {
-    long version = readFileVersion();
-    Listing<List<SortedRun>> listing = sortedRuns;
-    if (listing.version() != version) {
-      List<SortedRun> runs = new ArrayList<>();
-      for (LevelMetaData level : database.getColumnFamilyMetaData(dataFamily).levels()) {
-        List<SortedRun.TableFile> files =
-            level.files().stream().map(RocksDatabase::convertFile).toList();
-        if (level.level() == 0) {
-          files.forEach(file -> runs.add(new SortedRun(0, List.of(file))));
-        } else if (!files.isEmpty()) {
-          runs.add(new SortedRun(level.level(), files));
-        }
-      }
-      listing = new Listing<>(version, List.copyOf(runs));
-      sortedRuns = listing;
-    }
-    return listing.result();
-  }
-
-  private static SortedRun.TableFile convertFile(SstFileMetaData file) {
-    return new SortedRun.TableFile(
-        file.fileName(),
-        file.size(),
-        file.smallestKey(),
-        file.largestKey(),
-        file.numEntries(),
-        file.numDeletions(),
-        file.largestSeqno());
-  }
-
-  /** Returns a number that changes whenever the set of table files does. */
-  private long readFileVersion() {
-    return readProperty("rocksdb.current-super-version-number");
-  }
-
-  /** Returns the sequence up to which a compaction keeps only the newest version of a key. */
-  long readOldestSnapshotSequence() {
-    try {
-      return database.getLongProperty("rocksdb.num-snapshots") == 0
-          ? getLatestSequence()
-          : database.getLongProperty("rocksdb.oldest-snapshot-sequence");
-    } catch (RocksDBException e) {
-      throw convertError(e);
-    }
-  }
-
-  /** Returns the bytes that a range of users' keys occupies in table files. It reads no data. */
-  long estimateFileBytes(KeyRange range) {
-    try (Slice start = new Slice(range.start());
-        Slice end = new Slice(range.end())) {
-      long[] sizes =
-          database.getApproximateSizes(
-              getFamily(range.start()),
-              List.of(new Range(start, end)),
-              SizeApproximationFlag.INCLUDE_FILES);
-      return sizes[0];
-    }
   }
 
   /**
@@ -438,36 +303,15 @@ final class RocksDatabase implements AutoCloseable {
       iterator.status();
       return new ShardSize(keyCount, sizeBytes, iterator.isValid());
     } catch (RocksDBException e) {
-      if (!isIncomplete(e)) {
-        throw convertError(e);
+      if (!RocksErrors.isIncomplete(e)) {
+        throw RocksErrors.convertError(e);
       }
       return new ShardSize(keyCount, sizeBytes, true);
     }
   }
 
-  List<LiveFileMetaData> listTableFiles() {
-    return database.getLiveFilesMetaData();
-  }
-
   long getLatestSequence() {
     return database.getLatestSequenceNumber();
-  }
-
-  /**
-   * Returns a sequence number up to which all changes are durable. It may be lower than an earlier
-   * result.
-   */
-  long findDurableSequence() {
-    long version = readFileVersion();
-    Listing<Long> listing = durableSequence;
-    if (listing.version() != version) {
-      listing =
-          new Listing<>(
-              version,
-              listTableFiles().stream().mapToLong(LiveFileMetaData::largestSeqno).max().orElse(0));
-      durableSequence = listing;
-    }
-    return listing.result();
   }
 
   /** Returns the sum of a RocksDB property over the column families. */
@@ -475,7 +319,7 @@ final class RocksDatabase implements AutoCloseable {
     try {
       return database.getAggregatedLongProperty(name);
     } catch (RocksDBException e) {
-      throw convertError(e);
+      throw RocksErrors.convertError(e);
     }
   }
 
@@ -485,7 +329,7 @@ final class RocksDatabase implements AutoCloseable {
     latestReadOptions.close();
   }
 
-  private ColumnFamilyHandle getFamily(byte[] key) {
+  ColumnFamilyHandle getFamily(byte[] key) {
     return key[0] == StoreKeys.METADATA_PREFIX ? metadataFamily : dataFamily;
   }
 
@@ -498,39 +342,9 @@ final class RocksDatabase implements AutoCloseable {
   }
 
   private RuntimeException reportReadFailure(RocksDBException cause) {
-    RuntimeException error = convertError(cause);
+    RuntimeException error = RocksErrors.convertError(cause);
     onReadFailure.accept(error);
     return error;
-  }
-
-  private static boolean isIncomplete(RocksDBException error) {
-    return hasCode(error, Status.Code.Incomplete);
-  }
-
-  private static boolean hasCode(RocksDBException error, Status.Code code) {
-    return error.getStatus() != null && error.getStatus().getCode() == code;
-  }
-
-  /** The Java API has no code for CompactionTooLarge, which follows an earlier lack of space. */
-  private static void rethrowUnlessDeferred(RocksDBException error) {
-    if (!hasCode(error, Status.Code.Undefined)) {
-      rethrowUnlessFull(error);
-    }
-  }
-
-  private static void rethrowUnlessFull(RocksDBException error) {
-    if (error.getStatus() == null || error.getStatus().getSubCode() != Status.SubCode.NoSpace) {
-      throw convertError(error);
-    }
-  }
-
-  static RuntimeException convertError(RocksDBException error) {
-    String message = "RocksDB: " + error.getMessage();
-    // RocksDB reports a missing manifest as an I/O error, with no subcode in Java.
-    if (hasCode(error, Status.Code.Corruption) || message.contains("No such file or directory")) {
-      return new DamagedStorageException(message, error);
-    }
-    return new UncheckedIOException(new IOException(message, error));
   }
 
   private final class SnapshotView implements StoreView {

@@ -186,7 +186,7 @@ final class RunInstaller {
             MARKER_KEY,
             ByteBuffer.allocate(2 * Long.BYTES).putLong(fileNumber).putLong(sequence).array());
       } catch (RocksDBException e) {
-        throw RocksDatabase.convertError(e);
+        throw RocksErrors.convertError(e);
       }
     }
     return database.writeBatch(commit);

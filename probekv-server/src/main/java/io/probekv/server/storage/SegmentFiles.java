@@ -24,6 +24,7 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
   private final int segmentBytes;
   private final FileNameCounter lastSegment;
   private final SyncedSequenceFile syncedSequence;
+  private final AcknowledgedSequenceFile acknowledgedSequence;
   private final SpareSegments spares;
   private @Nullable FileChannel channel;
   private int channelSegment;
@@ -34,7 +35,24 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
     this.segmentBytes = segmentBytes;
     this.lastSegment = new FileNameCounter(directory, "last-segment-");
     this.syncedSequence = new SyncedSequenceFile(directory, diskSpace);
+    this.acknowledgedSequence = new AcknowledgedSequenceFile(directory);
     this.spares = new SpareSegments(directory, segmentBytes, diskSpace);
+  }
+
+  /** Deletes the only segment if a first start has ended before it wrote any frame to it. */
+  void deleteUnusedFirstSegment() throws IOException {
+    if (!Arrays.equals(listSegments(), new int[] {1})
+        || getLastWrittenSegment() > 0
+        || getRequiredSequence() > 0) {
+      return;
+    }
+    for (byte value : readBytes(1, 0, Integer.MAX_VALUE)) {
+      if (value != 0) {
+        return;
+      }
+    }
+    Files.delete(getSegmentPath(1));
+    DurableFiles.syncDirectory(directory);
   }
 
   /** Throws if the last segment is truncated, which no later frame could reveal. */
@@ -58,7 +76,27 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
 
   @Override
   public boolean saveSyncedSequence(long sequence) {
-    return syncedSequence.saveSequence(sequence);
+    if (!syncedSequence.saveSequence(sequence)) {
+      return false;
+    }
+    try {
+      acknowledgedSequence.deleteEarlierSequence();
+      return true;
+    } catch (IOException e) {
+      diskSpace.rethrowUnlessFull(e);
+      return false;
+    }
+  }
+
+  @Override
+  public boolean writeAcknowledgedSequence(long sequence) {
+    try {
+      acknowledgedSequence.writeSequence(sequence);
+      return true;
+    } catch (IOException e) {
+      diskSpace.rethrowUnlessFull(e);
+      return false;
+    }
   }
 
   @Override
@@ -69,7 +107,8 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
 
   @Override
   public long getRequiredSequence() {
-    return syncedSequence.getRequiredSequence();
+    return Math.max(
+        syncedSequence.getRequiredSequence(), acknowledgedSequence.getRequiredSequence());
   }
 
   @Override
@@ -153,6 +192,7 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
   public void close() throws IOException {
     spares.close();
     syncedSequence.close();
+    acknowledgedSequence.close();
     closeChannel();
   }
 

@@ -39,6 +39,7 @@ public final class ServerStorage implements Closeable {
 
   private ServerStorage(
       DataDirectory directory,
+      boolean isClockIntact,
       int loopCount,
       StorageSettings settings,
       MeterRegistry meters,
@@ -56,10 +57,14 @@ public final class ServerStorage implements Closeable {
     RunInstaller installer;
     try {
       resources.push(MappedSyncCounter.lockIdentity(settings.syncCounterDirectory(), identity));
+      if (!isClockIntact) {
+        counter.revokeEpoch();
+      }
       SegmentFiles files =
           new SegmentFiles(state.getLogPath(), settings.log().segmentBytes(), diskSpace);
       resources.push(files::close);
       files.checkLastSegment();
+      files.deleteUnusedFirstSegment();
       boolean logExists = files.listSegments().length > 0;
       StoreFiles.Manifest manifest = checkStore(logExists);
       StoreScrubber scrubber =
@@ -130,11 +135,14 @@ public final class ServerStorage implements Closeable {
    * Recovers the storage in {@code directory}, which must have an identity. If it is damaged, it is
    * quarantined and the server starts empty.
    *
+   * @param isClockIntact {@link ClockFile#wasIntact}; if false, the disk has no proof of being
+   *     current
    * @param onFatalError called on any thread after an I/O error or when damage is found later; it
    *     must stop the server
    */
   public static ServerStorage open(
       DataDirectory directory,
+      boolean isClockIntact,
       int loopCount,
       StorageSettings settings,
       MeterRegistry meters,
@@ -142,7 +150,7 @@ public final class ServerStorage implements Closeable {
       throws IOException {
     RocksDatabase.loadLibrary();
     try {
-      return new ServerStorage(directory, loopCount, settings, meters, onFatalError);
+      return new ServerStorage(directory, isClockIntact, loopCount, settings, meters, onFatalError);
     } catch (DamagedStorageException e) {
       Path quarantinePath = new StateDirectory(directory).quarantineDirectory();
       LOGGER.error(
@@ -150,7 +158,7 @@ public final class ServerStorage implements Closeable {
           e.getMessage(),
           quarantinePath);
       ServerStorage storage =
-          new ServerStorage(directory, loopCount, settings, meters, onFatalError);
+          new ServerStorage(directory, isClockIntact, loopCount, settings, meters, onFatalError);
       storage.damaged = true;
       return storage;
     } catch (UncheckedIOException e) {

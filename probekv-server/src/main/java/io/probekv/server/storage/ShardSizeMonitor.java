@@ -74,7 +74,7 @@ public final class ShardSizeMonitor implements AutoCloseable {
     if (shards.isEmpty()) {
       return false;
     }
-    List<LiveFileMetaData> files = database.listTableFiles();
+    List<LiveFileMetaData> files = database.getFileSet().listTableFiles();
     Map<Integer, ShardSize> sizes = new HashMap<>();
     for (ShardInfo shard : shards) {
       sizes.put(
@@ -167,7 +167,7 @@ public final class ShardSizeMonitor implements AutoCloseable {
         fileBytes += file.size();
       }
     }
-    long rangeBytes = database.estimateFileBytes(range);
+    long rangeBytes = database.getFileSet().estimateFileBytes(range);
     double keysPerByte = fileKeyCount > 0 ? (double) fileKeyCount / fileBytes : 0;
     return new ShardSize(Math.round(keysPerByte * rangeBytes), rangeBytes, true);
   }

@@ -87,7 +87,7 @@ final class StoreFiles {
             database.getLatestSequenceNumber(), database.getLiveFilesMetaData(), blobFiles);
       }
     } catch (RocksDBException e) {
-      throw RocksDatabase.convertError(e);
+      throw RocksErrors.convertError(e);
     }
   }
 
@@ -152,7 +152,7 @@ final class StoreFiles {
       reader.verifyChecksum();
     } catch (RocksDBException e) {
       if (Files.exists(file)) {
-        throw RocksDatabase.convertError(e);
+        throw RocksErrors.convertError(e);
       }
     }
   }

@@ -112,7 +112,7 @@ final class StoreFlusher implements AutoCloseable {
   }
 
   private void serveWaiters() {
-    durableSequence = Math.max(durableSequence, database.findDurableSequence());
+    durableSequence = Math.max(durableSequence, database.getFileSet().findDurableSequence());
     long nowNanos = System.nanoTime();
     if (nowNanos - earliestWriteNanos >= 0
         && waiters.stream()

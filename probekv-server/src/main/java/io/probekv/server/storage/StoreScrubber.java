@@ -64,7 +64,7 @@ final class StoreScrubber implements AutoCloseable {
   private boolean runCycle(RocksDatabase database) {
     boolean hasPendingFiles = !pendingFiles.isEmpty() || !pendingBlobFiles.isEmpty();
     if (!hasPendingFiles && System.nanoTime() - nextPassNanos >= 0) {
-      startPass(database.listTableFiles(), database.listBlobFiles());
+      startPass(database.getFileSet().listTableFiles(), database.getFileSet().listBlobFiles());
     }
     if (hasPendingFiles && System.nanoTime() - nextFileNanos >= 0) {
       verifyNextFile();

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * have a block each, with the sequence and its complement, so a torn write spares the previous one.
  */
 final class SyncedSequenceFile implements Closeable {
+  static final int ENCODED_BYTES = 2 * Long.BYTES;
   private static final int BLOCK_BYTES = 4096;
   private static final int FILE_BYTES = 2 * BLOCK_BYTES;
   private static final long INVALID_SEQUENCE = Long.MIN_VALUE;
@@ -129,11 +130,12 @@ final class SyncedSequenceFile implements Closeable {
     return Math.floorMod(sequence, 2) * BLOCK_BYTES;
   }
 
-  private static byte[] encodeSequence(long sequence) {
-    return ByteBuffer.allocate(2 * Long.BYTES).putLong(sequence).putLong(~sequence).array();
+  static byte[] encodeSequence(long sequence) {
+    return ByteBuffer.allocate(ENCODED_BYTES).putLong(sequence).putLong(~sequence).array();
   }
 
-  private static long decodeSequence(ByteBuffer contents, int offset) {
+  /** Returns a negative value if the bytes at {@code offset} are no encoded sequence. */
+  static long decodeSequence(ByteBuffer contents, int offset) {
     long sequence = contents.getLong(offset);
     return sequence == ~contents.getLong(offset + Long.BYTES) ? sequence : INVALID_SEQUENCE;
   }

@@ -149,7 +149,7 @@ final class WriteBatchEncoder implements StoreWriter {
       separatePuts.put(
           key[0] == StoreKeys.METADATA_PREFIX ? metadataFamily : dataFamily, key, value);
     } catch (RocksDBException e) {
-      throw RocksDatabase.convertError(e);
+      throw RocksErrors.convertError(e);
     }
     onPut.recordKey(key, 0, key.length);
     if (separatePuts.getDataSize() >= MAX_BUFFER_BYTES) {
@@ -207,7 +207,7 @@ final class WriteBatchEncoder implements StoreWriter {
       append.appendRecord(
           getNativeBatch(), key[0] == StoreKeys.METADATA_PREFIX ? metadataFamily : dataFamily);
     } catch (RocksDBException e) {
-      throw RocksDatabase.convertError(e);
+      throw RocksErrors.convertError(e);
     }
   }
 

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BootstrapperTest {
   private static final ServerInfo SERVER = new ServerInfo(1, "a", "127.0.0.1:7400");
   private static final ClusterEpoch EPOCH =
-      new ClusterEpoch(ClusterEpoch.createId(1, 5), List.of());
+      new ClusterEpoch(ClusterEpoch.createId(1, 5), List.of(), 1);
 
   @TempDir Path directory;
   private DataDirectory dataDirectory;

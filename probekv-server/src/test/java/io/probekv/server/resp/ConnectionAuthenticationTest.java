@@ -37,7 +37,7 @@ final class ConnectionAuthenticationTest {
     credentials.addUser("bob", Role.READ_WRITE);
     Authenticator authenticator =
         Authenticator.loadFrom(credentials.getServerDirectory(), "db1", new SimpleMeterRegistry());
-    authenticator.secureChannel(channel);
+    authenticator.secureChannel(channel, false);
     channel.pipeline().get(SslHandler.class).setHandshakeTimeoutMillis(0);
     channel.register();
     channel.freezeTime();

@@ -119,7 +119,7 @@ final class TlsChannelTest {
 
   private EmbeddedChannel createServer() {
     EmbeddedChannel server = new EmbeddedChannel();
-    authenticator.secureChannel(server);
+    authenticator.secureChannel(server, false);
     return server;
   }
 

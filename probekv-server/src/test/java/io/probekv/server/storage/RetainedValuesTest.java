@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.PinnedSnapshot;
+import io.probekv.core.shard.data.ReplacedValues;
 import io.probekv.core.shard.data.RetainedSnapshot;
 import io.probekv.core.shard.data.RetainedSnapshots;
 import io.probekv.core.shard.data.ShardData;
@@ -68,7 +69,7 @@ class RetainedValuesTest {
       fixture.awaitCallback(onWritten -> store.write(observedCheckpoint, onWritten));
 
       assertThat(copiedKeys).hasSizeGreaterThan(30);
-      PinnedSnapshot pinned = snapshots.pinSnapshot(SNAPSHOT);
+      PinnedSnapshot pinned = data.getReplacedValues().pinRetained(SNAPSHOT);
       assertThat(keys).allMatch(key -> pinned.readEntry(key) != null);
       pinned.close();
       assertThat(keys).allMatch(key -> store.get(StoreKeys.encodeDataKey(key)) == null);
@@ -101,7 +102,10 @@ class RetainedValuesTest {
       writeBatch(fixture, snapshots.forkState(1, 2));
 
       RetainedSnapshots child = new RetainedSnapshots(store, 2, "scan");
-      PinnedSnapshot pinned = child.pinSnapshot(child.findSnapshot(1, 1, Key.SLOT_COUNT));
+      PinnedSnapshot pinned =
+          createData(store, child)
+              .getReplacedValues()
+              .pinRetained(child.findSnapshot(1, 1, Key.SLOT_COUNT));
       List<Key> wrongKeys =
           keys.stream()
               .filter(key -> !Arrays.equals(pinned.readEntry(key).value(), snapshotValue))
@@ -119,8 +123,7 @@ class RetainedValuesTest {
         loader.getStore(),
         0,
         ExpiryCutoff.INITIAL,
-        snapshots,
-        new SnapshotLayers(store, store, 1, 0));
+        new ReplacedValues(store, snapshots, new SnapshotLayers(store, store, 1, 0), () -> false));
   }
 
   private static void writeBatch(StorageFixture fixture, StoreBatch batch) throws Exception {

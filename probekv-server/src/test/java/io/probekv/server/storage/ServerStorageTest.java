@@ -63,6 +63,20 @@ class ServerStorageTest {
   }
 
   @Test
+  void firstStartThatEndedBeforeItsFirstFrameIsNoDamage() throws Exception {
+    openFixture().close();
+    Path segment = findFiles("log/0*1\\.log").get(0);
+    Files.write(segment, new byte[(int) Files.size(segment)]);
+    for (Path marker : findFiles("log/(last-segment-|synced-sequence).*")) {
+      Files.delete(marker);
+    }
+
+    try (StorageFixture fixture = openFixture()) {
+      assertThat(fixture.storage.wasDamaged()).isFalse();
+    }
+  }
+
+  @Test
   void viewIgnoresLaterDeletesInBothColumnFamilies() throws Exception {
     writeSampleData();
     try (StorageFixture fixture = openFixture();
@@ -244,6 +258,10 @@ class ServerStorageTest {
     writeSampleData();
     zeroLogAfterFirstFrame();
     damageSyncedSequence(damagedBlockMask);
+    checkLossIsReportedUntilAcknowledged();
+  }
+
+  private void checkLossIsReportedUntilAcknowledged() throws Exception {
     for (int rebootIndex = 0; rebootIndex < 3; rebootIndex++) {
       try (StorageFixture fixture = openFixtureAfterReboot()) {
         assertThat(fixture.log.hasLostWrites()).isTrue();
@@ -264,11 +282,7 @@ class ServerStorageTest {
   void zeroedRestorableEntryIsALossAfterTheLogWasIdleOrClosed(boolean waitsWhileIdle)
       throws Exception {
     try (StorageFixture fixture = openFixture()) {
-      fixture.log.acknowledgeLostWrites();
-      fixture.awaitCallback(fixture.log::sync);
-      fixture.log.setRestorable(1, true);
-      fixture.log.appendEntry(1, 1, new LogEntry(1, 0, new byte[10]));
-      fixture.awaitCallback(fixture.log::sync);
+      appendRestorableEntry(fixture);
       Path directory = findFiles("log/synced-sequence").get(0).getParent();
       // The first frame is the summary.
       for (int i = 0; waitsWhileIdle && i < 600 && readRequiredSequence(directory) < 2; i++) {
@@ -278,10 +292,54 @@ class ServerStorageTest {
         assertThat(readRequiredSequence(directory)).isEqualTo(2);
       }
     }
+    // A power loss may leave no unsynced file.
+    Files.delete(findFiles("log/acknowledged-sequence").get(0));
     zeroLogAfterFirstFrame();
     try (StorageFixture fixture = openFixtureAfterReboot()) {
       assertThat(fixture.log.hasLostWrites()).isTrue();
     }
+  }
+
+  @Test
+  void zeroedRestorableEntryIsALossRightAfterItsAcknowledgement() throws Exception {
+    writeSampleData();
+    try (StorageFixture fixture = openFixture()) {
+      fixture.log.setRestorable(2, true);
+      for (int index = 1; index < 20; index++) {
+        fixture.log.appendEntry(2, index, new LogEntry(1, 0, new byte[10]));
+        fixture.awaitCallback(fixture.log::sync);
+      }
+    }
+    // A killed process may not have saved the sequences of its last second.
+    Path syncedSequence = findFiles("log/synced-sequence").get(0);
+    Path directory = syncedSequence.getParent();
+    try (SyncedSequenceFile file = new SyncedSequenceFile(directory, new DiskSpace(directory))) {
+      file.saveSequence(1);
+    }
+    zeroLogAfterFirstFrame();
+    checkLossIsReportedUntilAcknowledged();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8, 16})
+  void tornAcknowledgedSequenceIsNoLoss(int byteCount) throws Exception {
+    try (StorageFixture fixture = openFixture()) {
+      appendRestorableEntry(fixture);
+    }
+    byte[] tornBytes = new byte[byteCount];
+    Arrays.fill(tornBytes, (byte) 1);
+    Files.write(findFiles("log/acknowledged-sequence").get(0), tornBytes);
+    try (StorageFixture fixture = openFixtureAfterReboot()) {
+      assertThat(fixture.log.hasLostWrites()).isFalse();
+    }
+  }
+
+  private static void appendRestorableEntry(StorageFixture fixture) throws InterruptedException {
+    fixture.log.acknowledgeLostWrites();
+    fixture.awaitCallback(fixture.log::sync);
+    fixture.log.setRestorable(1, true);
+    fixture.log.appendEntry(1, 1, new LogEntry(1, 0, new byte[10]));
+    fixture.awaitCallback(fixture.log::sync);
   }
 
   private static long readRequiredSequence(Path directory) throws IOException {

@@ -123,7 +123,7 @@ class ShardSizeMonitorTest {
   private ShardSize measureSlot(int slot) {
     try (ShardSizeMonitor monitor = new ShardSizeMonitor(database, Throwable::printStackTrace)) {
       return monitor.measureShard(
-          StoreKeys.getDataRange(slot, slot + 1), null, database.listTableFiles());
+          StoreKeys.getDataRange(slot, slot + 1), null, database.getFileSet().listTableFiles());
     }
   }
 

@@ -222,16 +222,17 @@ final class SortedRunsTest {
         model.applyBatch(batch);
         database.writeBatch(database.createEncoder(() -> {}).encodeBatch(batch));
         database.flushBatches();
-        String name = database.listSortedRuns().get(0).files().get(0).name();
-        assertThat(database.compactFiles(List.of(name), level, 32 << 10)).isPresent();
+        String name = database.getFileSet().listSortedRuns().get(0).files().get(0).name();
+        assertThat(database.getFileSet().compactFiles(List.of(name), level, 32 << 10)).isPresent();
       }
-      long maxBytes = SortedRun.sumSizes(database.listSortedRuns()) / 5;
-      RunMerge merge = new RunMerge(database.listSortedRuns(), 47, RunMerge.ALL_KEYS, 32 << 10);
+      long maxBytes = SortedRun.sumSizes(database.getFileSet().listSortedRuns()) / 5;
+      RunMerge merge =
+          new RunMerge(database.getFileSet().listSortedRuns(), 47, RunMerge.ALL_KEYS, 32 << 10);
 
-      for (RunMerge.Step step = merge.planStep(database.listSortedRuns(), maxBytes);
+      for (RunMerge.Step step = merge.planStep(database.getFileSet().listSortedRuns(), maxBytes);
           step != null;
-          step = merge.planStep(database.listSortedRuns(), maxBytes)) {
-        assertThat(database.compactFiles(step.fileNames(), 47, 32 << 10).orElseThrow())
+          step = merge.planStep(database.getFileSet().listSortedRuns(), maxBytes)) {
+        assertThat(database.getFileSet().compactFiles(step.fileNames(), 47, 32 << 10).orElseThrow())
             .isLessThanOrEqualTo(maxBytes);
         merge.completeStep(step);
         try (StoreView view = database.openView()) {
@@ -239,7 +240,9 @@ final class SortedRunsTest {
         }
       }
 
-      assertThat(database.listSortedRuns()).extracting(SortedRun::level).containsExactly(47);
+      assertThat(database.getFileSet().listSortedRuns())
+          .extracting(SortedRun::level)
+          .containsExactly(47);
     }
   }
 

@@ -41,6 +41,7 @@ final class StorageFixture implements AutoCloseable {
     storage =
         ServerStorage.open(
             directory,
+            /* isClockIntact= */ true,
             1,
             new StorageSettings(
                 memoryBytes,

@@ -42,7 +42,8 @@ class StoreScrubberTest {
     try (RocksOptions options = new RocksOptions(16 << 20);
         RocksDatabase database = new RocksDatabase(store, options, error -> {});
         StoreScrubber scrubber =
-            new StoreScrubber(database.listTableFiles(), List.of(), 0, failure::complete)) {
+            new StoreScrubber(
+                database.getFileSet().listTableFiles(), List.of(), 0, failure::complete)) {
       scrubber.start(database);
       assertThat(failure.get(30, TimeUnit.SECONDS)).isInstanceOf(DamagedStorageException.class);
     }

@@ -177,6 +177,12 @@ public final class SimCluster {
     return List.copyOf(servers.values());
   }
 
+  /** Returns whether every server may use the features of the newest cluster version. */
+  public boolean isFinalized() {
+    return getServers().stream()
+        .allMatch(server -> server.getSavedClusterVersion() >= ClusterVersions.THIRD);
+  }
+
   public SimConnection openConnection(int serverId) {
     return getServer(serverId).openConnection(0);
   }

@@ -2,7 +2,6 @@ package io.probekv.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.probekv.core.clock.ClockStore;
 import io.probekv.core.node.Node;
 import io.probekv.core.node.NodeSettings;
 import io.probekv.core.node.ServerContext;
@@ -33,7 +32,7 @@ public final class SimServer {
   private final ServerInfo info;
   private final NodeSettings settings;
   private final SimDisk disk;
-  private ClockStore clockStore = new SimClockStore(0);
+  private SimClockStore clockStore = new SimClockStore(0, 0);
   private final Set<SimConnection> connections = new LinkedHashSet<>();
   private ClusterMap map;
   private ReleaseInfo release = ReleaseInfo.getCurrent();
@@ -157,7 +156,7 @@ public final class SimServer {
 
   /** Deletes the saved time of a stopped server, which a wipe of its {@link SimDisk} keeps. */
   public void deleteSavedTime() {
-    clockStore = new SimClockStore(0);
+    clockStore = new SimClockStore(0, 0);
   }
 
   /**
@@ -166,11 +165,11 @@ public final class SimServer {
    */
   public Runnable copyDirectory() {
     SimDisk.Image image = disk.copyImage();
-    long savedMicros = clockStore.getSavedMicros();
+    SimClockStore savedClock = clockStore.copyDurableContent();
     ClusterMap savedMap = map;
     return () -> {
       disk.restoreImage(image);
-      clockStore = new SimClockStore(savedMicros);
+      clockStore = savedClock.copyDurableContent();
       map = savedMap;
     };
   }

@@ -1,8 +1,6 @@
 package io.probekv.sim.command;
 
-import io.probekv.sim.Simulator;
-import io.probekv.sim.batch.Coverage;
-import io.probekv.sim.batch.TraceableSeedBatch;
+import io.probekv.sim.batch.CoverageSeedBatch;
 import io.probekv.sim.fault.StandbySimulation;
 import picocli.CommandLine.Command;
 
@@ -10,21 +8,8 @@ import picocli.CommandLine.Command;
 @Command(
     name = "standby",
     description = "Check a standby cluster and its promotion, with faults on both clusters.")
-public final class StandbyCommand extends TraceableSeedBatch {
-  private final Coverage coverage = new Coverage();
-
+public final class StandbyCommand extends CoverageSeedBatch {
   public StandbyCommand() {
-    super(0);
-  }
-
-  @Override
-  protected Verdict runSimulation(Simulator simulator) {
-    StandbySimulation.runSeed(simulator, coverage);
-    return Verdict.PASSED;
-  }
-
-  @Override
-  protected void printTotals() {
-    coverage.printCounts();
+    super(StandbySimulation::runSeed);
   }
 }

@@ -1,6 +1,7 @@
 package io.probekv.sim.contention;
 
 import io.probekv.protocol.ErrorCode;
+import io.probekv.sim.FixedCostCpu;
 import io.probekv.sim.NetworkConditions;
 import io.probekv.sim.SimProcess;
 import io.probekv.sim.Simulator;
@@ -17,7 +18,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The command {@code bin/simulate deadlocks mix}. Simulated CPUs are infinitely fast. */
+/** The command {@code bin/simulate deadlocks mix}. */
 @Command(
     name = "mix",
     description = "Print each second of an open-loop mix of contending transactions.")
@@ -113,6 +114,9 @@ public final class MixCommand implements Runnable {
           "The share of time for which each server pauses, 5 ms at a time on average. It shortens --pause.")
   double stealShare;
 
+  @Option(names = "--task-micros", description = "The CPU time of each input of a server's loop.")
+  int taskMicros;
+
   @Option(names = "--seed")
   long seed = 1;
 
@@ -136,6 +140,11 @@ public final class MixCommand implements Runnable {
     Simulator simulator = cluster.getSimulator();
     cluster.getNetwork().setConditions(NetworkConditions.createReliable(hopMicros));
     cluster.getNetwork().setClientDelayMicros(clientHopMicros);
+    if (taskMicros > 0) {
+      cluster
+          .getServers()
+          .forEach(server -> server.setCpuModels(() -> new FixedCostCpu(simulator, taskMicros)));
+    }
     if (stealShare > 0) {
       cluster.getServers().forEach(server -> scheduleSteal(simulator, server.getProcess()));
     }

@@ -32,7 +32,7 @@ sealed interface Input {
 
   record Rejected(int waitId) implements Input {}
 
-  record Release(TxnId txnId) implements Input {}
+  record ReleaseLocks(TxnId txnId) implements Input {}
 
   record Detection(int senderId, DetectorMessage message) implements Input {}
 }

@@ -129,6 +129,6 @@ final class ModelCoordinator extends Component
     calls.clear();
     detector.onTransactionEnded(transaction);
     contactedShardIds.forEach(
-        shardId -> sendInput(shardId, new Input.Release(transaction.getTxnId())));
+        shardId -> sendInput(shardId, new Input.ReleaseLocks(transaction.getTxnId())));
   }
 }

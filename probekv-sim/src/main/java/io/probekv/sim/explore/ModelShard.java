@@ -50,7 +50,7 @@ final class ModelShard extends Component
       detector.handleMessage(detection.senderId(), (DetectorMessage.ToShard) detection.message());
     } else if (input instanceof Input.Acquire acquire) {
       acquireLock(acquire);
-    } else if (input instanceof Input.Release release) {
+    } else if (input instanceof Input.ReleaseLocks release) {
       releasedCoordinatorIds.add(release.txnId().serverId());
       releaseOwner(release.txnId().serverId());
     } else if (input instanceof Input.LockTimeout timeout) {
@@ -97,7 +97,7 @@ final class ModelShard extends Component
     int coordinatorId = acquire.txnId().serverId();
     if (releasedCoordinatorIds.contains(coordinatorId)) {
       // The release overtook this request. In production a later owner check frees the lock.
-      sendInput(getServerId(), new Input.Release(acquire.txnId()));
+      sendInput(getServerId(), new Input.ReleaseLocks(acquire.txnId()));
     }
     LockOwner owner =
         ownersByCoordinatorId.computeIfAbsent(

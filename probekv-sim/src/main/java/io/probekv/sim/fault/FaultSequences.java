@@ -81,27 +81,27 @@ final class FaultSequences {
   }
 
   /**
-   * Two voters exclude the third. Then one of them restarts without proof of its disk, in half of
-   * the runs after it has committed with the third alone.
+   * Two voters commit without the third. Then one of them restarts without proof of its disk, in
+   * half of the runs after it has committed with the third alone.
    */
-  private void rebootDuringOutage(SimServer absent, SimServer author, SimServer holder) {
+  private void rebootDuringOutage(SimServer absent, SimServer rebooted, SimServer survivor) {
     long outageMs = random.nextLong(2000, 4000);
     scheduler.startFault("isolate-server", absent, outageMs);
     runLoad(outageMs - 100);
-    scheduler.startFault(MachineFaults.COPY_DISK, author, 0);
+    scheduler.startFault(MachineFaults.COPY_DISK, rebooted, 0);
     if (random.nextBoolean()) {
       long swapMs = random.nextLong(500, 2000);
-      scheduler.startFault("isolate-server", holder, swapMs);
+      scheduler.startFault("isolate-server", survivor, swapMs);
       runLoad(swapMs);
     }
     scheduler.startFault("isolate-server", absent, 4000);
     scheduler.startFault(
         simulator.drawElement(
             List.of("old-disk", "empty-disk", "power-loss", MachineFaults.REBOOT)),
-        author,
+        rebooted,
         random.nextLong(50));
     if (simulator.drawBoolean(0.2)) {
-      scheduler.startFault("power-loss", holder, random.nextLong(50));
+      scheduler.startFault("power-loss", survivor, random.nextLong(50));
     }
     runLoad(4000);
   }

@@ -1,8 +1,8 @@
 package io.probekv.sim.fault;
 
 import io.probekv.core.flow.FlowSettings;
-import io.probekv.server.loop.RecentTurns;
 import io.probekv.sim.CpuModel;
+import io.probekv.sim.FixedCostCpu;
 import io.probekv.sim.Simulator;
 import java.util.SplittableRandom;
 
@@ -39,27 +39,6 @@ final class OverloadProfile {
 
   /** Returns a CPU on which each input takes between 50 and 500 µs. */
   CpuModel drawCpu() {
-    int microsPerTask = random.nextInt(50, 500);
-    RecentTurns recentTurns = new RecentTurns();
-    return new CpuModel() {
-      private long busyUntilMicros;
-
-      @Override
-      public long getBusyUntilMicros() {
-        return busyUntilMicros;
-      }
-
-      @Override
-      public void finishTurn(int taskCount) {
-        long durationMicros = (long) taskCount * microsPerTask;
-        recentTurns.recordTurn(durationMicros);
-        busyUntilMicros = simulator.getNowMicros() + durationMicros;
-      }
-
-      @Override
-      public int getQueueingDelayMicros() {
-        return (int) recentTurns.getShortestMicros();
-      }
-    };
+    return new FixedCostCpu(simulator, random.nextInt(50, 500));
   }
 }

@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
 /**
  * One seed of restarts of all servers with wrong wall clocks. Two voters of one shard outlive the
  * other servers, so only they have the latest timestamps. Then one of them may lose its data, and
- * the other may start last.
+ * the other may start last. In a last round, one server keeps running with a stale time.
  */
 public final class RestartSimulation {
   private static final int ROUND_COUNT = 3;
@@ -59,6 +59,7 @@ public final class RestartSimulation {
     for (int round = 0; round < ROUND_COUNT; round++) {
       simulation.runRound();
     }
+    simulation.runStaleServerRound();
     simulation.load.checkFeedOrder(coverage);
   }
 
@@ -95,6 +96,42 @@ public final class RestartSimulation {
     cluster.waitUntilHealthy();
     simulator.runForMs(2000);
     cluster.waitUntilHealthy();
+  }
+
+  private void runStaleServerRound() {
+    List<SimServer> voters = drawSurvivors();
+    SimServer staleServer = voters.get(0);
+    List<SimServer> others =
+        cluster.getServers().stream().filter(server -> server != staleServer).toList();
+    Runnable reconnect = makeTimeStale(staleServer, others);
+    stopServer(voters.get(1));
+    simulator.runForMs(random.nextLong(3000, 12_000));
+    others.forEach(this::stopServer);
+    simulator.runForMs(100);
+    load.recordFullStop();
+
+    reconnect.run();
+    voters.get(1).start();
+    others.stream().filter(server -> simulator.drawBoolean(0.2)).forEach(SimServer::start);
+    simulator.runForMs(4000);
+    cluster.getServers().forEach(SimServer::start);
+    cluster.waitUntilHealthy();
+  }
+
+  /** Returns the task that lets {@code server} take part again. */
+  private Runnable makeTimeStale(SimServer server, List<SimServer> others) {
+    if (random.nextBoolean()) {
+      coverage.addCount("suspended server", 1);
+      return server.getProcess().suspend();
+    }
+    coverage.addCount("server that misses a cold start", 1);
+    cluster.getNetwork().isolateServer(server.getId());
+    others.forEach(SimServer::kill);
+    simulator.runForMs(100);
+    others.forEach(other -> other.setClockSkewMs(3_600_000));
+    others.forEach(SimServer::start);
+    simulator.runForMs(random.nextLong(3000));
+    return cluster.getNetwork()::healPartitions;
   }
 
   private boolean isMembershipChanging() {

@@ -47,7 +47,7 @@ public final class StandbySimulation {
   private static final long TIMEOUT_MS = 180_000;
 
   /** The state of the primary during the promotion. */
-  private enum Ending {
+  private enum PrimaryState {
     HEALTHY,
     /** The faults of both clusters continue. */
     FAULTY,
@@ -114,8 +114,8 @@ public final class StandbySimulation {
     schedules.add(new FaultSchedule(standby, load, coverage));
     runFaults(simulator.getRandom().nextInt(6, 24));
 
-    Ending ending = simulator.drawElement(List.of(Ending.values()));
-    StandbyStatus status = promoteStandby(ending);
+    PrimaryState primaryState = simulator.drawElement(List.of(PrimaryState.values()));
+    StandbyStatus status = promoteStandby(primaryState);
     reads.stop();
     endFaults();
     Map<Key, byte[]> values = clients.awaitResult(reads.scanKeys(TransactionOptions.READ_ONLY));
@@ -129,13 +129,15 @@ public final class StandbySimulation {
         .isNull();
     long lostCount = commits.stream().filter(commit -> commit.timestamp() > timestamp).count();
     assertThat(lostCount == 0 || !status.lossless()).as("no loss was reported").isTrue();
-    assertThat(status.lossless() || ending != Ending.HEALTHY).as("nothing is lost").isTrue();
+    assertThat(status.lossless() || primaryState != PrimaryState.HEALTHY)
+        .as("nothing is lost")
+        .isTrue();
     reads.checkReads(commits, coverage);
     EndChecks checks = new EndChecks(standby);
     standby.waitUntilResolved(
         "replicas differ", 30_000, () -> checks.findDivergence(values.keySet()));
     checkRoles();
-    coverage.addCount("promotions " + ending + (status.lossless() ? ", lossless" : ""), 1);
+    coverage.addCount("promotions " + primaryState + (status.lossless() ? ", lossless" : ""), 1);
     coverage.addCount("commits on the primary", commits.size());
     coverage.addCount("commits after the promotion's timestamp", lostCount);
   }
@@ -158,29 +160,29 @@ public final class StandbySimulation {
     standby.waitUntilHealthy();
   }
 
-  private StandbyStatus promoteStandby(Ending ending) {
-    if (ending != Ending.FAULTY || fetchStatusOrNull(StandbyStatus::lagMs) == null) {
+  private StandbyStatus promoteStandby(PrimaryState primaryState) {
+    if (primaryState != PrimaryState.FAULTY || fetchStatusOrNull(StandbyStatus::lagMs) == null) {
       endFaults();
       awaitStatus("the standby lags", status -> status.lagMs() != null && status.lagMs() < 1000);
     }
-    if (ending == Ending.POWER_LOSS) {
+    if (primaryState == PrimaryState.POWER_LOSS) {
       primary.getServers().forEach(SimServer::cutPower);
-    } else if (ending == Ending.CUT_OFF) {
+    } else if (primaryState == PrimaryState.CUT_OFF) {
       link.interruptLink(2 * MAX_PROMOTION_MS);
     }
     long startMs = simulator.getNowMs();
     while (true) {
       CompletableFuture<StandbyStatus> promotion = admin.promote(true);
-      if (ending == Ending.FAULTY) {
+      if (primaryState == PrimaryState.FAULTY) {
         runFaults(4);
         endFaults();
       }
       simulator.runUntil("the promotion", TIMEOUT_MS, promotion::isDone);
-      if (ending != Ending.FAULTY) {
+      if (primaryState != PrimaryState.FAULTY) {
         assertThat(simulator.getNowMs() - startMs).as("promotion").isLessThan(MAX_PROMOTION_MS);
       }
       // A long fault can outlast the command, which the operator then repeats.
-      if (ending != Ending.FAULTY
+      if (primaryState != PrimaryState.FAULTY
           || !promotion.isCompletedExceptionally()
           || simulator.getNowMs() - startMs > TIMEOUT_MS) {
         return clients.awaitResult(promotion);

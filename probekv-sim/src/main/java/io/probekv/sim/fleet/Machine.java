@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.probekv.server.loop.NetworkDelayFilter;
 import io.probekv.server.loop.PacketPacer;
 import io.probekv.server.loop.RecentTurns;
-import io.probekv.server.loop.ServerLoop;
+import io.probekv.server.loop.TurnLoop;
 import io.probekv.sim.CpuModel;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.Simulator;
@@ -241,7 +241,7 @@ final class Machine implements CpuModel {
 
   @Override
   public int getMaxRoundsPerTurn() {
-    return ServerLoop.MAX_ROUNDS_PER_TURN;
+    return TurnLoop.MAX_ROUNDS_PER_TURN;
   }
 
   @Override

@@ -57,6 +57,9 @@ public final class TimelineCommand implements Runnable {
       description = "List each second's load on the servers of the hottest counter.")
   boolean listsHotReplicas;
 
+  @Option(names = "--load-control", description = "List each second's permit pools and refusals.")
+  boolean listsLoadControl;
+
   @Option(
       names = "--fee-accounts",
       description =
@@ -134,6 +137,9 @@ public final class TimelineCommand implements Runnable {
         results.addResults(fleet.runForMs(RATE_UPDATE_INTERVAL_MS));
       }
       report.printSecond(second, results);
+      if (listsLoadControl) {
+        report.printLoadControl();
+      }
       stepResults.addResults(results);
     }
     report.printStep(step, stepResults, listsPacketTypes);

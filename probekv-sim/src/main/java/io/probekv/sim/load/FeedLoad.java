@@ -103,7 +103,7 @@ public final class FeedLoad {
     backup = new SimBackup(cluster, client, startCursor);
     scans = new SlowScans(simulator, client);
     snapshots =
-        SeedRange.NAMED_SNAPSHOTS.containsSeed(simulator.getSeed())
+        SeedRange.NAMED_SNAPSHOTS.containsSeed(simulator.getSeed()) && cluster.isFinalized()
             ? new NamedSnapshotLoad(cluster, clients, client)
             : null;
     int partitionCount = simulator.getRandom().nextInt(1, 4);

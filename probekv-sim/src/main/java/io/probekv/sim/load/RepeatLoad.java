@@ -10,7 +10,6 @@ import io.probekv.client.TransactionOptions;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
-import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.SimProcess;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.batch.Coverage;
@@ -64,9 +63,7 @@ public final class RepeatLoad {
     simulator = cluster.getSimulator();
     clients = new SimClusterClients(cluster);
     client = clients.createClient(cluster.getMap());
-    hasExpiries =
-        cluster.getServers().stream()
-            .allMatch(server -> server.getSavedClusterVersion() >= ClusterVersions.THIRD);
+    hasExpiries = cluster.isFinalized();
     startPayment();
     simulator.scheduleMs(2_000, this::pauseCoordinator);
   }

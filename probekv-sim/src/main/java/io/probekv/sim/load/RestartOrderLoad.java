@@ -30,8 +30,10 @@ public final class RestartOrderLoad {
   private final SimClusterClients clients;
   private final String startCursor;
 
-  /** For each acknowledged write, the number of stops of all servers before its start. */
-  private final Map<Key, Integer> stopCountsByKey = new HashMap<>();
+  /** The numbers of stops before a write's start, and before its acknowledgement. */
+  private record StopCounts(int atStart, int atEnd) {}
+
+  private final Map<Key, StopCounts> stopCountsByKey = new HashMap<>();
 
   private int stopCount;
   private int writeCount;
@@ -51,7 +53,7 @@ public final class RestartOrderLoad {
     sendWrite();
   }
 
-  /** Call it while no server runs. */
+  /** Call it while no shard has a quorum of running servers. */
   public void recordFullStop() {
     stopCount++;
   }
@@ -76,7 +78,7 @@ public final class RestartOrderLoad {
             .thenAccept(
                 reply -> {
                   if (reply instanceof Reply.Ok) {
-                    stopCountsByKey.put(key, startStopCount);
+                    stopCountsByKey.put(key, new StopCounts(startStopCount, stopCount));
                   }
                 });
   }
@@ -84,7 +86,7 @@ public final class RestartOrderLoad {
   /** Stops the writes, and reads the feed until it has delivered every acknowledged one. */
   public void checkFeedOrder(Coverage coverage) {
     isStopped = true;
-    Map<Key, Integer> undelivered = new HashMap<>(stopCountsByKey);
+    Map<Key, StopCounts> undelivered = new HashMap<>(stopCountsByKey);
     coverage.addCount("acknowledged writes", undelivered.size());
     ProbeKvClient client = clients.createClient(cluster.getMap());
     long deadlineMs = simulator.getNowMs() + FEED_TIMEOUT_MS;
@@ -97,15 +99,15 @@ public final class RestartOrderLoad {
         }
         for (FeedCommit commit :
             clients.awaitResult(subscription.pollAsync(Duration.ofSeconds(1))).listCommits()) {
-          Integer commitStopCount = undelivered.remove(commit.writes().get(0).key());
-          if (commitStopCount == null) {
+          StopCounts stopCounts = undelivered.remove(commit.writes().get(0).key());
+          if (stopCounts == null) {
             continue;
           }
-          if (commitStopCount < maxStopCount) {
+          if (stopCounts.atEnd() < maxStopCount) {
             throw new AssertionError(
                 "feed order: " + commit + " follows a write from after stop " + maxStopCount);
           }
-          maxStopCount = commitStopCount;
+          maxStopCount = Math.max(maxStopCount, stopCounts.atStart());
         }
       }
     }

@@ -2,11 +2,8 @@ package io.probekv.sim.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import io.probekv.protocol.peer.Exclusion;
-import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.Simulator;
-import io.probekv.sim.batch.Coverage;
 import io.probekv.sim.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,8 +12,8 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
- * Cuts off one voter after another, for long enough that the others exclude it. Meanwhile any
- * server restarts or reboots, exclusion messages are replayed, and one voter gets old disks.
+ * Cuts off one voter after another, for seconds. Meanwhile any server restarts or reboots, and one
+ * voter gets old disks.
  */
 final class OutageFault {
   private static final int PHASE_COUNT = 10;
@@ -24,19 +21,16 @@ final class OutageFault {
   private final RaftCluster cluster;
   private final Simulator simulator;
   private final RandomGenerator random;
-  private final Coverage coverage;
   private final int slot;
   private final List<Integer> voterIds;
   private final RaftServer damaged;
   private final List<SimDisk.Image> images = new ArrayList<>();
-  private final List<Envelope> sentUpdates = new ArrayList<>();
   private final Set<Integer> isolatedIds = new HashSet<>();
 
   /** Requires that no replica is recovering. */
-  OutageFault(RaftCluster cluster, int slot, Coverage coverage) {
+  OutageFault(RaftCluster cluster, int slot) {
     this.cluster = cluster;
     this.slot = slot;
-    this.coverage = coverage;
     simulator = cluster.simulator;
     random = simulator.getRandom();
     voterIds = requireNonNull(cluster.findLeaderStatus(slot)).membership().voters();
@@ -44,7 +38,7 @@ final class OutageFault {
   }
 
   void inject() {
-    Runnable heal = cluster.network.addFilter(this::observeMessage);
+    Runnable heal = cluster.network.addFilter(this::isDeliverable);
     for (int phase = 0; phase < PHASE_COUNT; phase++) {
       if (phase == 0 || random.nextBoolean()) {
         images.add(damaged.disk.copyImage());
@@ -56,24 +50,12 @@ final class OutageFault {
         injectMachineFault();
       }
       runLoad(phase == 0 || random.nextBoolean() ? 3000 : random.nextLong(1500));
-      if (!sentUpdates.isEmpty() && random.nextBoolean()) {
-        sentUpdates.subList(random.nextInt(sentUpdates.size()), sentUpdates.size()).stream()
-            .limit(8)
-            .toList()
-            .forEach(cluster.network::deliverMessage);
-      }
     }
     cluster.servers.forEach(server -> server.disk.setExtraLatencyMicros(0));
     heal.run();
   }
 
-  private boolean observeMessage(Envelope sent) {
-    if (sent.message() instanceof RaftMessage.ExclusionUpdate update && update.token() != 0) {
-      sentUpdates.add(sent);
-    } else if (sent.message() instanceof RaftMessage.WitnessReply reply
-        && reply.decision() != Exclusion.Decision.NONE) {
-      coverage.addCount("witness replies " + reply.decision(), 1);
-    }
+  private boolean isDeliverable(Envelope sent) {
     return !isolatedIds.contains(sent.from()) && !isolatedIds.contains(sent.to());
   }
 

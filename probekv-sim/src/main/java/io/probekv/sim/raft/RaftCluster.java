@@ -225,6 +225,34 @@ final class RaftCluster {
     return true;
   }
 
+  /**
+   * Returns whether every member is current, after one of two processes with one id was retired. A
+   * leader's view does not suffice, because it may rest on the retired process's replies.
+   */
+  boolean hasEveryProcessCaughtUp() {
+    if (!hasConverged() || !servers.stream().allMatch(RaftServer::isActive)) {
+      return false;
+    }
+    for (int slot = 0; slot < ListModel.SLOT_COUNT; slot++) {
+      ReplicaStatus leaderStatus = requireNonNull(findLeaderStatus(slot));
+      for (int memberId : leaderStatus.membership().getMembers()) {
+        if (getServer(memberId).getOwnerStatus(slot).term() != leaderStatus.term()
+            || hasRecordedReplacement(memberId, leaderStatus)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether the record of {@code memberId} replaces the process of any member. */
+  private boolean hasRecordedReplacement(int memberId, ReplicaStatus leaderStatus) {
+    int groupId = leaderStatus.groupId();
+    return getServer(memberId).getHost(groupId).listIncarnations(groupId).stream()
+        .filter(recorded -> leaderStatus.membership().isMember(recorded.serverId()))
+        .anyMatch(recorded -> getServer(recorded.serverId()).isReplacedBy(groupId, recorded));
+  }
+
   @Nullable ReplicaStatus findLeaderStatus(int slot) {
     RaftServer leader = findLeader(slot);
     return leader == null ? null : leader.getOwnerStatus(slot);

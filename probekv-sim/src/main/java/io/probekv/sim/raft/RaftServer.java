@@ -138,6 +138,13 @@ final class RaftServer implements ClusterView, ReplicaListener {
     return new Incarnation(id, 0, disk.getLogStore(0).getContinuityId());
   }
 
+  /** Returns whether {@code recorded} is another process's claim that supersedes this one's. */
+  boolean isReplacedBy(int groupId, Incarnation recorded) {
+    return recorded.continuityId() != disk.getLogStore(groupId % hosts.size()).getContinuityId()
+        && getHost(groupId).listIncarnations(groupId).stream()
+            .noneMatch(own -> own.serverId() == id && own.number() > recorded.number());
+  }
+
   /**
    * Starts a second process with this id on another machine, from {@code image} unless it is null.
    */

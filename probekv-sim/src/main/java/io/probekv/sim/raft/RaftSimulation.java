@@ -99,7 +99,7 @@ final class RaftSimulation {
       }
       if (hasOutages && simulator.drawBoolean(0.01) && isFullyReplicated()) {
         coverage.addCount("outages", 1);
-        new OutageFault(cluster, slot, coverage).inject();
+        new OutageFault(cluster, slot).inject();
       }
       if (losesQuorum && step > STEP_COUNT / 2) {
         loseQuorumOfDisks(slot);
@@ -276,7 +276,7 @@ final class RaftSimulation {
     if (lostGroupId != 0
         || duplicate != null
         || simulator.getNowMs() < lastClaimArrivalMs
-        || (isIdentityUnsettled && !hasEveryProcessCaughtUp())) {
+        || (isIdentityUnsettled && !cluster.hasEveryProcessCaughtUp())) {
       return false;
     }
     isIdentityUnsettled = false;
@@ -292,22 +292,6 @@ final class RaftSimulation {
                 || leaderStatus.committedMembership().isVoter(server.id);
         if (!server.getProcess().isRunning()
             || (status == null ? isVoter : status.role() == ReplicaStatus.Role.RECOVERING)) {
-          return false;
-        }
-      }
-    }
-    return true;
-  }
-
-  /** A leader's view does not suffice, because it may rest on the retired process's replies. */
-  private boolean hasEveryProcessCaughtUp() {
-    if (!cluster.hasConverged() || !cluster.servers.stream().allMatch(RaftServer::isActive)) {
-      return false;
-    }
-    for (int slot = 0; slot < ListModel.SLOT_COUNT; slot++) {
-      ReplicaStatus leaderStatus = requireNonNull(cluster.findLeaderStatus(slot));
-      for (int memberId : leaderStatus.membership().getMembers()) {
-        if (cluster.getServer(memberId).getOwnerStatus(slot).term() != leaderStatus.term()) {
           return false;
         }
       }

@@ -7,6 +7,7 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerState;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.peer.PlacementMessage;
@@ -308,6 +309,43 @@ final class AcceptLossTest extends TwoShardFixture {
     resume.run();
 
     checkShardWaitsForAcceptance(childId, victims);
+    acceptLosses();
+    checkSecondKeyStartsEmpty();
+    assertThat(awaitValues(beginTransaction(observer).readForUpdate(parentKey)))
+        .containsExactly("7");
+  }
+
+  @Test
+  void childThatNoMapOrDiskHasIsListedAfterItsParentAndResumesEmpty() {
+    Key parentKey = findKeyBefore(secondKey);
+    commitWrite(coordinator, createAdd(parentKey, 7));
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    ClusterMap mapWithoutChild = observer.getMap();
+    List<SimServer> victims = stopSurvivor(2, observer);
+    cluster.getServers().stream()
+        .filter(server -> !victims.contains(server))
+        .forEach(SimServer::kill);
+    splitAt(secondKey.getSlot());
+    int childId = getLeader(2).getMap().findShard(secondKey.getSlot()).id();
+    Runnable resumeSnapshots =
+        holdMessages(
+            message ->
+                (message instanceof RaftMessage.SnapshotOffer offer && offer.groupId() != 2)
+                    || (message instanceof RaftMessage raft && raft.groupId() == childId));
+    observer.getDisk().wipe();
+    observer.start();
+    simulator.runForMs(3000);
+    cluster.getServers().forEach(SimServer::kill);
+    simulator.runForMs(100);
+    resumeSnapshots.run();
+    cluster.getServers().forEach(server -> server.setStartMap(mapWithoutChild));
+    destroyDisks(victims, observer);
+    cluster.getServers().forEach(SimServer::start);
+    acceptLosses();
+
+    assertThat(operator.collectInventories().listLosses())
+        .singleElement()
+        .matches(loss -> loss.isEmpty() && loss.groups().get(0).firstSlot() == secondKey.getSlot());
     acceptLosses();
     checkSecondKeyStartsEmpty();
     assertThat(awaitValues(beginTransaction(observer).readForUpdate(parentKey)))

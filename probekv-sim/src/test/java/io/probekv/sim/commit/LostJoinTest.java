@@ -26,6 +26,16 @@ final class LostJoinTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void returningServerIsAddedAgainAfterASecondLoss(int lostDiskCount) {
+    Scenario scenario = new Scenario(ClusterVersions.THIRD);
+    scenario.losePlacementDisks(lostDiskCount);
+    scenario.reconnectJoiner();
+
+    scenario.checkJoinerIsActive(true);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {ClusterVersions.SECOND, ClusterVersions.THIRD})
   void returningServerKeepsItsIdAfterALaterJoin(int clusterVersion) {
     Scenario scenario = new Scenario(clusterVersion);
@@ -97,6 +107,13 @@ final class LostJoinTest {
       acceptLoss(2);
       simulator.runForMs(10_000);
       assertThat(getLeader(0).getMap().findServer(joiner.getId())).isNull();
+    }
+
+    void losePlacementDisks(int diskCount) {
+      List<Integer> voterIds = getLeader(0).getMap().placementReplicas();
+      destroyDisks(voterIds.stream().limit(diskCount).map(cluster::getServer).toList());
+      acceptLoss(2);
+      assertThat(getLeader(0).getMap().epochs()).hasSize(2);
     }
 
     Reply sendRequest(ClusterRequest request) {

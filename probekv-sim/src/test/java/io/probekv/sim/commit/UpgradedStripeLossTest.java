@@ -3,17 +3,22 @@ package io.probekv.sim.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.Decimals;
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteList;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.StripeMessage;
 import io.probekv.protocol.stripe.StripeValue;
 import io.probekv.protocol.stripe.StripedCounter;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.cluster.SimTransaction;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -99,6 +104,62 @@ final class UpgradedStripeLossTest extends StripeLossFixture {
     commitCredits(4);
     assertThat(readStripe().getUnmovedSum(1)).isEqualTo(4);
     assertThat(readBothKeys().get(1)).isEqualTo(Long.toString(LARGE_DELTA + 14));
+  }
+
+  /** Both cases leave 5 in the stripe, and nothing that shows whether the base key has them too. */
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void unmigratedCounterHasNoValueAfterALossUntilItIsPut(boolean losesMigration) {
+    commitFiveStripeCredits();
+    SimServer survivor = stopStripeFollower();
+    moveCredits("funding");
+    finalizeUpgrade.run();
+    if (losesMigration) {
+      simulator.runForMs(500);
+      observer.kill();
+      allowMigration.run();
+      simulator.runForMs(3000);
+      destroyDisks(
+          cluster.getServers().stream()
+              .filter(server -> server != survivor && server != observer)
+              .toList());
+      acceptLoss(2);
+    } else {
+      loseStripeShardExcept(survivor);
+      allowMigration.run();
+      simulator.runForMs(3000);
+    }
+
+    commitCredits(2);
+    assertIsRefused(beginTransaction(observer).readForUpdate(secondKey));
+    assertIsRefused(
+        observer.openConnection(0).sendRequest(new TxnRequest.Get(List.of(secondKey), 5000)));
+    assertIsRefused(beginTransaction(observer).commit(new Write.Add(secondKey, -10, 0)));
+
+    commitWrite(coordinator, SimTransaction.createPut(secondKey, "7"));
+    commitCredits(2);
+    assertThat(readBothKeys().get(1)).isEqualTo("9");
+  }
+
+  @Test
+  void unmigratedCounterKeepsItsValueAfterALossOfOnlyTheBaseShard() {
+    commitFiveStripeCredits();
+    finalizeUpgrade.run();
+    simulator.runForMs(500);
+
+    loseBaseShardExceptObserver();
+
+    assertThat(readBothKeys().get(1)).isEqualTo("5");
+  }
+
+  private void assertIsRefused(CompletableFuture<Reply> reply) {
+    assertThat(cluster.awaitReply(reply))
+        .isInstanceOfSatisfying(
+            Reply.Failure.class,
+            failure -> {
+              assertThat(failure.code()).isEqualTo(ErrorCode.ERR);
+              assertThat(failure.message()).contains(secondKey + " a value from 7 to 12");
+            });
   }
 
   private static ShardMessage.Prepare removeEpochs(ShardMessage.Prepare prepare) {

@@ -2,6 +2,9 @@ package io.probekv.sim.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.cluster.ReplicaStatus;
+import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.load.SimLoad;
@@ -16,7 +19,7 @@ class OutageRebootTest {
 
   @ParameterizedTest
   @ValueSource(ints = {6, 9})
-  void everyShardResumesAfterEachRebootWhileAZoneIsDown(int serverCount) {
+  void trustDiskResumesEveryShardAfterEachRebootWhileAZoneIsDown(int serverCount) {
     SimCluster cluster = SimCluster.startCluster(1, new SimCluster.Settings(serverCount, 18));
     SimLoad load = new SimLoad(cluster);
     String zone = cluster.getServer(3).getZone();
@@ -30,8 +33,7 @@ class OutageRebootTest {
         cluster.getSimulator().runForMs(100);
         server.cutPower();
         cluster.getSimulator().runForMs(3000);
-        server.start();
-        checkAllGroupsResume(cluster);
+        checkStartWaitsForTrustDisk(cluster, server);
       }
     }
     absent.forEach(SimServer::start);
@@ -40,7 +42,7 @@ class OutageRebootTest {
   }
 
   @Test
-  void cleanlyStoppedServerOfThreeResumesWithoutItsSyncCounter() {
+  void cleanStopDoesNotReplaceTheSyncCounter() {
     SimCluster cluster = SimCluster.startCluster(1, new SimCluster.Settings(3, 3));
     cluster.getServer(3).kill();
     for (SimServer server : List.of(cluster.getServer(1), cluster.getServer(2))) {
@@ -48,9 +50,18 @@ class OutageRebootTest {
       assertThat(tryHandOver(cluster, server)).isTrue();
       server.cutPower();
       cluster.getSimulator().runForMs(3000);
-      server.start();
-      checkAllGroupsResume(cluster);
+      checkStartWaitsForTrustDisk(cluster, server);
     }
+  }
+
+  private static void checkStartWaitsForTrustDisk(SimCluster cluster, SimServer server) {
+    server.start();
+    cluster.getSimulator().runForMs(RESUMPTION_MS);
+    assertThat(server.getStatuses()).extracting(ReplicaStatus::role).containsOnly(Role.RECOVERING);
+    server
+        .getNode(0)
+        .handleClusterRequest(new ClusterRequest.TrustDisk(server.getId()), reply -> {});
+    checkAllGroupsResume(cluster);
   }
 
   private static boolean tryHandOver(SimCluster cluster, SimServer server) {

@@ -13,6 +13,7 @@ import io.probekv.client.internal.StandbyAdmin;
 import io.probekv.client.internal.StandbyStatus;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.WriteList;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
@@ -27,6 +28,7 @@ import io.probekv.sim.cluster.SimServer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ import org.junit.jupiter.api.Test;
 /** A standby of six servers and two shards, 50 ms from a primary of three and five. */
 final class StandbyTest {
   private static final Key COUNTER = Key.of("counter");
+  private static final long RESTORE_OWNER_ID = 9;
 
   private final SimCluster primary =
       SimCluster.startCluster(1, new SimCluster.Settings(3, 5).withStaticPlacement());
@@ -83,18 +86,13 @@ final class StandbyTest {
 
   @Test
   void unusableSourceLeavesAnOrdinaryClusterThatCanStartAgain() {
-    ShardControl shards = ShardControl.of(primaryClient);
-    ShardRequest restore =
-        new ShardRequest.SetWriteMode(WriteMode.of(WriteMode.Kind.RESTORING, 9), 0);
-    clients.awaitResult(shards.sendToAll(restore, Duration.ofSeconds(10)));
+    setPrimaryMode(WriteMode.Kind.RESTORING);
 
     assertThatThrownBy(this::startStandby).hasMessageContaining("a restore is incomplete");
 
     assertThat(fetchStatus().state()).isEqualTo(StandbyStatus.State.PRIMARY);
     commitWrite(standbyClient, new Write.Delete(COUNTER));
-    ShardRequest release =
-        new ShardRequest.SetWriteMode(WriteMode.of(WriteMode.Kind.READ_WRITE, 9), 0);
-    clients.awaitResult(shards.sendToAll(release, Duration.ofSeconds(10)));
+    setPrimaryMode(WriteMode.Kind.READ_WRITE);
     startStandby();
   }
 
@@ -106,6 +104,51 @@ final class StandbyTest {
     assertThatThrownBy(() -> clients.awaitResult(admin.start(SimStandby.UNREACHABLE_ADDRESS, 1)))
         .hasMessageContaining("keeps the source other:7400");
     assertThat(clients.awaitResult(admin.promote(true)).lossless()).isTrue();
+  }
+
+  @Test
+  void wrongAddressesOfAnUnfinishedCommandAreNeverUsed() {
+    startStandby();
+    var unused = admin.start(SimStandby.UNREACHABLE_ADDRESS, 1);
+    simulator.runForMs(2000);
+    commitWrite(primaryClient, new Write.Add(COUNTER, 1, Write.NO_FLOOR));
+    simulator.runForMs(1000);
+
+    assertThat(readText(standbyClient, COUNTER)).isEqualTo("1");
+    assertThat(fetchStatus().problems()).containsExactly("connection refused");
+    assertThat(clients.awaitResult(admin.promote(true)).lossless()).isTrue();
+  }
+
+  @Test
+  void promotionWaitsForTheEndOfThePrimarysRestore() {
+    startStandby();
+    setPrimaryMode(WriteMode.Kind.RESTORING);
+    CompletableFuture<StandbyStatus> promotion = admin.promote(true);
+    simulator.runForMs(20_000);
+    assertThat(promotion).isNotDone();
+    assertThat(fetchStatus().problems()).singleElement().asString().contains("incomplete restore");
+
+    WriteList writes = WriteList.copyOf(List.of(new Write.Put(COUNTER, new byte[] {'5'}, 0)));
+    clients.awaitResult(
+        ShardControl.of(primaryClient)
+            .loadWrites(RESTORE_OWNER_ID, writes, Duration.ofSeconds(10)));
+    setPrimaryMode(WriteMode.Kind.READ_WRITE);
+
+    assertThat(clients.awaitResult(promotion).lossless()).isTrue();
+    assertThat(readText(standbyClient, COUNTER)).isEqualTo("5");
+  }
+
+  @Test
+  void restoringPrimaryIsFencedWhenItReturnsAfterThePromotion() {
+    startStandby();
+    setPrimaryMode(WriteMode.Kind.RESTORING);
+    link.interruptLink(15_000);
+
+    assertThat(clients.awaitResult(admin.promote(true)).lossless()).isFalse();
+    simulator.runForMs(30_000);
+
+    assertThatThrownBy(() -> commitWrite(primaryClient, new Write.Delete(COUNTER)))
+        .hasMessageContaining("fenced");
   }
 
   @Test
@@ -289,6 +332,11 @@ final class StandbyTest {
     clients.awaitResult(admin.start("primary:7400", simulator.getRandom().nextLong() | 1));
     assertThat(clients.awaitResult(admin.awaitCatchUp()).state())
         .isEqualTo(StandbyStatus.State.FOLLOWING);
+  }
+
+  private void setPrimaryMode(WriteMode.Kind kind) {
+    ShardRequest request = new ShardRequest.SetWriteMode(WriteMode.of(kind, RESTORE_OWNER_ID), 0);
+    clients.awaitResult(ShardControl.of(primaryClient).sendToAll(request, Duration.ofSeconds(10)));
   }
 
   private StandbyStatus fetchStatus() {

@@ -9,6 +9,8 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteList;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.TxnReply;
+import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.control.ShardRequest;
 import io.probekv.protocol.control.ShardResult;
 import io.probekv.protocol.control.WriteMode;
@@ -20,6 +22,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The replicated write mode, and the loads of its owner. */
 final class WriteModeTest extends FeedFixture {
@@ -121,6 +125,69 @@ final class WriteModeTest extends FeedFixture {
         .hasMessageContaining("lacks the prefix");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedLoadNeitherRecreatesAnExpiredKeyNorRestartsATtl(boolean isRestarted) {
+    Key longLivedKey = cluster.findKey(1, "first-long-lived");
+    Write[] writes = {
+      new Write.Put(firstKey, new byte[1], 2000), new Write.Put(longLivedKey, new byte[1], 60_000)
+    };
+    setMode(RESTORING, 0);
+    loadWrite(RESTORING.ownerId(), writes);
+    long loadedMs = simulator.getNowMs();
+    simulator.runForMs(20_000);
+    if (isRestarted) {
+      splitAt(firstKey);
+      cluster.getServers().forEach(SimServer::cutPower);
+      cluster.getServers().forEach(SimServer::start);
+      cluster.waitUntilHealthy();
+      simulator.runForMs(3000);
+    }
+    assertThat(readValues(firstKey).values()).containsOnlyNulls();
+    long ttlMs = readValues(longLivedKey).getTtlMs(0);
+
+    setMode(new WriteMode(RESTORING.kind(), 9, RESTORING.prefix(), ""), RESTORING.ownerId());
+    loadWrite(9, writes);
+
+    assertThat(readValues(firstKey).values()).containsOnlyNulls();
+    assertThat(readValues(longLivedKey).getTtlMs(0))
+        .isBetween(loadedMs + 59_800 - simulator.getNowMs(), ttlMs + 1);
+  }
+
+  @Test
+  void ttlOfALaterRestoreStartsAtItsOwnFirstLoad() {
+    Write put = new Write.Put(firstKey, new byte[1], 10_000);
+    setMode(RESTORING, 0);
+    loadWrite(RESTORING.ownerId(), put);
+    setMode(WriteMode.of(WriteMode.Kind.READ_WRITE, RESTORING.ownerId()), 0);
+    setMode(new WriteMode(RESTORING.kind(), 9, RESTORING.prefix(), ""), 0);
+    simulator.runForMs(20_000);
+
+    loadWrite(9, put);
+
+    assertThat(readValues(firstKey).getTtlMs(0)).isBetween(9800L, 10_200L);
+  }
+
+  @Test
+  void markerOutsideThePrefixIsWrittenOnlyByTheCurrentOwner() {
+    Key marker = Key.of(WriteMode.RESTORE_MARKER_PREFIX + "1");
+    Write put = new Write.Put(marker, new byte[] {'1'}, 0);
+    setMode(RESTORING, 0);
+
+    loadWrite(RESTORING.ownerId(), put);
+    assertThat(readText(marker)).isEqualTo("1");
+    assertThatThrownBy(() -> commitWrites(put)).hasMessageContaining("a restore is incomplete");
+    setMode(WriteMode.of(WriteMode.Kind.READ_WRITE, 9), RESTORING.ownerId());
+    assertThatThrownBy(() -> loadWrite(RESTORING.ownerId(), put))
+        .hasMessageContaining("no load from this owner");
+  }
+
+  private TxnReply.Values readValues(Key key) {
+    return (TxnReply.Values)
+        cluster.awaitReply(
+            coordinator.openConnection(0).sendRequest(new TxnRequest.Get(List.of(key), 0)));
+  }
+
   private List<WriteMode> setMode(WriteMode mode, long replacedOwnerId) {
     ShardRequest request = new ShardRequest.SetWriteMode(mode, replacedOwnerId);
     return clients.awaitResult(shards.sendToAll(request, TIMEOUT)).stream()
@@ -128,8 +195,8 @@ final class WriteModeTest extends FeedFixture {
         .toList();
   }
 
-  private void loadWrite(long ownerId, Write write) {
-    clients.awaitResult(shards.loadWrites(ownerId, WriteList.copyOf(List.of(write)), TIMEOUT));
+  private void loadWrite(long ownerId, Write... writes) {
+    clients.awaitResult(shards.loadWrites(ownerId, WriteList.copyOf(List.of(writes)), TIMEOUT));
   }
 
   private String readText(Key key) {

@@ -68,6 +68,18 @@ class SheddingTest {
     FleetAudit.stopAndAudit(fleet);
   }
 
+  /** The servers report at different times, so one's saturation is known before the others'. */
+  @Test
+  void firstOfThreeSaturatedServersToReportShedsNothing() {
+    for (int seed = 1; seed <= 16; seed++) {
+      SimFleet fleet = new SimFleet(seed, 3, 1, UNIFORM_ACCOUNTS);
+      fleet.setPaymentRate(1000);
+      fleet.servers.forEach(server -> server.machine.slowdown = 7);
+      fleet.runForMs(2_500);
+      assertThat(countTransfers(fleet)).as("transfers with seed %d", seed).isZero();
+    }
+  }
+
   @Test
   void stragglerBelowSaturationLosesLeaderships() {
     SimFleet fleet = startFleet(6, UNIFORM_ACCOUNTS, 1200);

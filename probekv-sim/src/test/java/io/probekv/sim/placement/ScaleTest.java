@@ -19,7 +19,7 @@ final class ScaleTest {
   /** Replication is most of the total, and would hide the growth of a rarer type. */
   private static final double MAX_TYPE_GROWTH = 2;
 
-  private static final int TYPE_ALLOWANCE_PER_SERVER = 5;
+  private static final int TYPE_TOLERANCE_PER_SERVER = 5;
 
   /** Payments that the zone's loss delays finish during its return, so those count together. */
   private static final List<List<Phase>> INTERVALS =
@@ -47,7 +47,7 @@ final class ScaleTest {
             .as("%s messages per server in %s", type, phases)
             .isLessThan(
                 MAX_TYPE_GROWTH * countPerServer(small, type, SMALL_SERVER_COUNT)
-                    + TYPE_ALLOWANCE_PER_SERVER);
+                    + TYPE_TOLERANCE_PER_SERVER);
       }
     }
   }

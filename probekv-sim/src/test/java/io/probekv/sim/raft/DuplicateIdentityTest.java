@@ -2,9 +2,11 @@ package io.probekv.sim.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
 import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.Envelope;
+import io.probekv.sim.disk.SimDisk;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -121,6 +123,43 @@ class DuplicateIdentityTest {
     cluster.commitValue();
     cluster.awaitConvergence();
     assertThat(original.replacementCount).isZero();
+  }
+
+  @Test
+  void replacedProcessWithEveryCommitIsNotCaughtUpUntilItHasRecovered() {
+    retireSuccessorOfOriginal();
+    assertThat(cluster.hasConverged()).isTrue();
+    assertThat(original.replacementCount).isZero();
+    assertThat(cluster.hasEveryProcessCaughtUp()).isFalse();
+
+    cluster.waitUntil("the end of the replaced process", () -> original.replacementCount == 1);
+    original.startProcess();
+    cluster.waitUntil("the recovery", () -> original.hasRole(Role.FOLLOWER));
+    cluster.awaitConvergence();
+    assertThat(cluster.hasEveryProcessCaughtUp()).isTrue();
+  }
+
+  @Test
+  void retiredSuccessorAndAnOldDiskAreTwoLostDisks() {
+    retireSuccessorOfOriginal();
+    SimDisk.Image image = second.disk.copyImage();
+    cluster.commitValue();
+    cluster.waitUntil("the end of the replaced process", () -> original.replacementCount == 1);
+    second.restartWithImage(image);
+    original.startProcess();
+    cluster.runForMs(5000);
+    assertThat(cluster.findLeader(0)).isNull();
+    assertThat(List.of(second, original))
+        .map(RaftServer::findStatus)
+        .map(ReplicaStatus::possibleLoss)
+        .allSatisfy(loss -> assertThat(loss).startsWith("servers [2, 3] have lost their disks"));
+  }
+
+  /** Leaves {@code original} with every commit, before it has learned that it is replaced. */
+  private void retireSuccessorOfOriginal() {
+    RaftServer duplicate = replaceServer(original, true);
+    cluster.awaitConvergence();
+    cluster.retireServer(duplicate, original);
   }
 
   /** Starts a duplicate that gets all messages, so {@code server} does not learn of it. */

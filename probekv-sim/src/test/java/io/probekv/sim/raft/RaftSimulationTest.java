@@ -7,6 +7,7 @@ import io.probekv.sim.Simulator;
 import io.probekv.sim.batch.Coverage;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +19,12 @@ class RaftSimulationTest {
       longs = {508, 1297, 3828, 4056, 4280, 4364, 4365, 5840, 5852, 6617, 6801, 7849, 8769, 8969})
   void seedThatOnceFailedPasses(long seed) {
     replicasAgreeAndConvergeUnderRandomFaults(seed);
+  }
+
+  /** A second disk was lost while a process did not yet know that it was replaced. */
+  @Test
+  void diskFaultsWaitForTheRecoveryOfAReplacedProcess() {
+    replicasAgreeAndConvergeUnderRandomFaults(96_000_038);
   }
 
   static LongStream listSeeds() {

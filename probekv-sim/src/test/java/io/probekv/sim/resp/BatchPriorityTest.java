@@ -39,11 +39,11 @@ class BatchPriorityTest {
               ? "TXN.SCAN " + client.beginTransaction("READONLY") + " {a} 0 COUNT 1"
               : createLoad(i));
     }
-    int countAlone = countBatchReplies();
+    int countWithoutTraffic = countBatchReplies();
     repeatPayment();
     int countBesidePayments = countBatchReplies();
 
-    assertThat(countBesidePayments).isBetween(20, countAlone / 2);
+    assertThat(countBesidePayments).isBetween(20, countWithoutTraffic / 2);
     assertThat(maxPaymentMs).isLessThan(20);
   }
 

@@ -12,10 +12,13 @@ import io.probekv.core.auth.KeyPatterns;
 import io.probekv.core.auth.Role;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.SnapshotInfo;
+import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.peer.SnapshotMessage;
 import io.probekv.protocol.snapshot.SnapshotCatalog;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.sim.client.SimClusterClients;
+import io.probekv.sim.cluster.SimConnection;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -117,6 +120,30 @@ class NamedSnapshotTest {
             other.runCommand(
                 "TXN.SCAN " + other.beginTransaction("READONLY SNAPSHOT day") + " {a}: " + cursor))
         .isEqualTo("[0, [{a}:2, 2]]");
+  }
+
+  @Test
+  void aDelayedCopyOfItsRequestDoesNotRecreateADeletedOrExpiredSnapshot() {
+    SimConnection delayed = resp.cluster.getServer(1).openConnection(0);
+    List<ClusterRequest> requests =
+        List.of(
+            new ClusterRequest.CreateSnapshot("deleted", 1, 0, DAY.toMillis()),
+            new ClusterRequest.CreateSnapshot("expired", 2, 0, 3000));
+    for (ClusterRequest request : requests) {
+      assertThat(clients.awaitResult(delayed.sendRequest(request)))
+          .isInstanceOf(ClusterReply.Snapshots.class);
+    }
+    assertThat(clients.awaitResult(admin.deleteAsync("deleted"))).isTrue();
+    resp.simulator.runForMs(5000);
+
+    for (ClusterRequest request : requests) {
+      assertThat(clients.awaitResult(delayed.sendRequest(request)))
+          .asString()
+          .contains("has been deleted or has expired");
+    }
+
+    assertThat(clients.awaitResult(admin.listAsync())).isEmpty();
+    assertThat(createSnapshot("deleted").state()).isEqualTo(SnapshotInfo.State.READY);
   }
 
   @Test

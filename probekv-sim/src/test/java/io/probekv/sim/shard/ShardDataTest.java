@@ -8,6 +8,7 @@ import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.core.expiry.ExpirySweeper;
 import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.PinnedSnapshot;
+import io.probekv.core.shard.data.ReplacedValues;
 import io.probekv.core.shard.data.RetainedSnapshots;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.ValueTable;
@@ -169,7 +170,7 @@ class ShardDataTest {
         applyRandomCommits(random);
       }
       writeCheckpoint();
-      PinnedSnapshot snapshot = data.pinSnapshot(timestamp, 0, Key.SLOT_COUNT);
+      PinnedSnapshot snapshot = data.getRecentChanges().pinSnapshot(timestamp, 0, Key.SLOT_COUNT);
       for (int step = 0; step < 200; step++) {
         applyRandomCommits(random);
       }
@@ -206,7 +207,7 @@ class ShardDataTest {
         applyRandomCommits(random);
       }
       writeCheckpoint();
-      PinnedSnapshot snapshot = data.pinSnapshot(timestamp, 0, Key.SLOT_COUNT);
+      PinnedSnapshot snapshot = data.getRecentChanges().pinSnapshot(timestamp, 0, Key.SLOT_COUNT);
       Key prefix = Key.of(random.nextBoolean() ? "{tag}" : "{tag}key1");
       Key from = random.nextBoolean() ? null : drawKey(random);
       Key to = random.nextBoolean() ? null : drawKey(random);
@@ -375,11 +376,11 @@ class ShardDataTest {
     long pinTimestamp = now;
     data.putValue(key, null, ++now, true);
     int slot = key.getSlot();
-    assertThat(data.listStripedKeys(pinTimestamp, slot, slot + 1)).hasSize(1);
+    assertThat(data.getRecentChanges().listStripedKeys(pinTimestamp, slot, slot + 1)).hasSize(1);
 
     insertKeys(2000);
 
-    assertThatThrownBy(() -> data.listStripedKeys(pinTimestamp, slot, slot + 1))
+    assertThatThrownBy(() -> data.getRecentChanges().listStripedKeys(pinTimestamp, slot, slot + 1))
         .isInstanceOf(SnapshotTooOldException.class);
   }
 
@@ -480,7 +481,10 @@ class ShardDataTest {
         loader.getStore(),
         openTimestamp,
         ExpiryCutoff.INITIAL,
-        new RetainedSnapshots(loader.getStore(), 1, "scan"),
-        new SnapshotLayers(loader.getStore(), loader.getStore(), 1, 0));
+        new ReplacedValues(
+            loader.getStore(),
+            new RetainedSnapshots(loader.getStore(), 1, "scan"),
+            new SnapshotLayers(loader.getStore(), loader.getStore(), 1, 0),
+            () -> false));
   }
 }

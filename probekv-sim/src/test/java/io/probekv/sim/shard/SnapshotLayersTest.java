@@ -8,18 +8,25 @@ import io.probekv.core.expiry.PartitionTable;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.shard.data.KeyLoader;
 import io.probekv.core.shard.data.PinnedSnapshot;
+import io.probekv.core.shard.data.RetainedSnapshot;
+import io.probekv.core.shard.data.RetainedSnapshots;
+import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.ValueTable;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
+import io.probekv.core.snapshot.SnapshotLayers;
+import io.probekv.core.storage.SnapshotTooOldException;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
+import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteList;
 import io.probekv.protocol.snapshot.SnapshotCatalog;
@@ -34,13 +41,14 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Compares one replica's named snapshots with a model, under late commits, expiry, evictions,
- * deletions of snapshots, splits and restarts. The shard time equals the timestamps.
+ * Compares one replica's named snapshots and scans with a model, under late commits, expiry,
+ * evictions, deletions of snapshots, splits and restarts. The shard time equals the timestamps.
  */
 class SnapshotLayersTest {
   private static final long SECOND = 1_000_000;
@@ -53,6 +61,9 @@ class SnapshotLayersTest {
   private final Map<Key, List<Commit>> commitsByKey = new TreeMap<>();
   private final TreeSet<Long> cutoffTimestamps = new TreeSet<>(List.of(0L));
   private final List<SnapshotCatalog.Entry> entries = new ArrayList<>();
+  private final List<RetainedSnapshot> scans = new ArrayList<>();
+  private long minCommitTimestamp;
+  private int clusterVersion = ClusterVersions.THIRD;
   private SplittableRandom random = new SplittableRandom(0);
   private int shardId = 1;
   private long now = 100 * SECOND;
@@ -61,33 +72,103 @@ class SnapshotLayersTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void snapshotsEqualTheCommitsUpToTheirTimestamps(long seed) {
-    random = new SplittableRandom(seed);
-    for (int step = 0; step < 1200; step++) {
-      now += random.nextLong(1, SECOND);
-      for (int i = random.nextInt(30); i > 0; i--) {
-        commitWrite();
-      }
-      applyCutoff();
-      if (random.nextInt(12) == 0) {
-        changeCatalog();
-      }
-      if (random.nextInt(step / 100 % 2 == 0 ? 3 : 60) == 0) {
-        writeCheckpoint(writer -> {});
-      }
-      if (random.nextInt(400) == 0) {
-        splitShard();
-      } else if (random.nextInt(40) == 0) {
-        writeCheckpoint(writer -> {});
-        reopenState();
-      } else if (random.nextInt(40) == 0) {
-        checkSnapshots();
-      }
+    runRandomSteps(seed, () -> {});
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void scansShareTheLayersOfNamedSnapshots(long seed) {
+    runRandomSteps(seed, this::changeScans);
+  }
+
+  @Test
+  void scansStoreAReplacedValueOnceAndANewKeyNever() {
+    int keyCount = 2000;
+    putKeys("account:", keyCount);
+    for (int i = 0; i < RetainedSnapshots.MAX_COUNT; i++) {
+      startScan(++now);
     }
+    writeBurst();
+    putKeys("account:", keyCount);
+    putKeys("row:", keyCount);
+
     checkSnapshots();
-    entries.clear();
-    applyCatalog();
+    assertThat(countLayerValues()).isEqualTo(keyCount);
+    assertThat(countPrivateValues()).isEqualTo(scans.size());
+  }
+
+  @Test
+  void scansHaveNoLayersBeforeTheUpgradeIsFinalized() {
+    clusterVersion = ClusterVersions.SECOND;
+    putKeys("account:", 100);
+    startScan(++now);
+    writeBurst();
+    putKeys("account:", 50);
+    checkSnapshots();
+    assertThat(state.getData().getLayers().isEmpty()).isTrue();
+    assertThat(countPrivateValues()).isEqualTo(51);
+
+    clusterVersion = ClusterVersions.THIRD;
+    writeBurst();
+    putKeys("account:", 100);
+    checkSnapshots();
+    assertThat(countPrivateValues()).isEqualTo(51);
+  }
+
+  @Test
+  void scansYieldTheirPartitionsToNamedSnapshots() {
+    for (int i = 0; i < RetainedSnapshots.MAX_COUNT; i++) {
+      startScan(++now);
+    }
+    writeBurst();
+    for (int i = 0; i < 32; i++) {
+      addSnapshot(now + SECOND);
+      state.getData().getReplacedValues().trimScans(Long.MAX_VALUE);
+      writeCheckpoint(writer -> {});
+      assertThat(state.getData().getLayers().countFreePartitions())
+          .isGreaterThanOrEqualTo(SnapshotLayers.MIN_FREE_PARTITIONS);
+    }
+    assertThat(state.getData().getLayers().listNamedLayers()).hasSize(32);
+    assertThat(state.getData().getRetainedSnapshots().listSnapshots()).hasSize(3);
+  }
+
+  @Test
+  void aScanWhoseLayerExceedsTheSpaceLimitIsDropped() {
+    putKeys("account:", 1000);
+    startScan(++now);
+    writeBurst();
+    putKeys("account:", 1000);
+    writeCheckpoint(writer -> {});
+
+    assertThat(state.getData().getReplacedValues().trimScans(100_000)).isFalse();
+    assertThat(state.getData().getReplacedValues().trimScans(10_000)).isTrue();
     writeCheckpoint(writer -> {});
     assertThat(countLayerValues()).isZero();
+  }
+
+  @Test
+  void aScanGetsNoLayerBeforeADroppedOneHasMovedItsValues() {
+    Key key = Key.of("balance");
+    applyCommit(now, new Write.Put(key, new byte[] {'1'}, 0));
+    addSnapshot(now + 1);
+    now += SECOND;
+    startScan(now);
+    addSnapshot(now + 1);
+    now += 5 * SECOND;
+    applyCommit(now, new Write.Put(key, new byte[] {'2'}, 0));
+    writeCheckpoint(writer -> {});
+    entries.remove(1);
+    applyCatalog();
+    writeCheckpoint(writer -> {});
+    // This lowers the key's stamp. A late commit keeps the checkpoint from moving the values.
+    applyCommit(++now, new Write.Put(key, new byte[] {'3'}, 0));
+    state.getData().putValue(Key.of("expired"), null, 1, false);
+    writeCheckpoint(writer -> {});
+    reopenState();
+    writeBurst();
+    applyCommit(++now, new Write.Put(key, new byte[] {'4'}, 0));
+
+    checkSnapshots();
   }
 
   @Test
@@ -106,6 +187,23 @@ class SnapshotLayersTest {
     }
     checkSnapshots();
     assertThat(countLayerValues()).isEqualTo(1);
+  }
+
+  @Test
+  void aLateAddToAReloadedCounterKeepsItsStamp() {
+    Key counter = Key.of("counter");
+    applyCommit(now, new Write.Add(counter, 1, Write.NO_FLOOR));
+    long snapshotTimestamp = now + SECOND;
+    addSnapshot(snapshotTimestamp);
+    now += 10 * SECOND;
+    applyCommit(now, new Write.Add(counter, 10, Write.NO_FLOOR));
+    writeCheckpoint(writer -> {});
+    reopenState();
+    applyCommit(snapshotTimestamp, new Write.Add(counter, 100, Write.NO_FLOOR));
+    writeCheckpoint(writer -> {});
+    applyCommit(++now, new Write.Add(counter, 1000, Write.NO_FLOOR));
+
+    checkSnapshots();
   }
 
   @Test
@@ -143,6 +241,158 @@ class SnapshotLayersTest {
     checkSnapshots();
   }
 
+  @Test
+  void aScanWithALayerHasACommitThatWasInDoubtUntilALaterSnapshotWasDeleted() {
+    long commitTimestamp = now;
+    addSnapshot(now + 2);
+    now += SECOND;
+    applyCutoff();
+    writeCheckpoint(writer -> {});
+    entries.clear();
+    applyCatalog();
+    applyCommit(commitTimestamp, new Write.Put(Key.of("payment"), new byte[] {'1'}, 0));
+    writeCheckpoint(writer -> {});
+
+    startScan(commitTimestamp + 1);
+    writeBurst();
+
+    checkSnapshots();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aScanHasACommitThatWasInDoubtUntilALaterSnapshotWasDeleted(boolean isRetained)
+      throws SnapshotTooOldException {
+    Key key = Key.of("payment");
+    long commitTimestamp = now;
+    Write write = new Write.Put(key, new byte[] {'1'}, 0);
+    ShardCommand.Prepare prepare = createPrepare(commitTimestamp, write, shardId, shardId + 1);
+    applyCommand(prepare);
+    long scanTimestamp = ++now;
+    addSnapshot(scanTimestamp + 1);
+    now += SECOND;
+    applyCutoff();
+    writeCheckpoint(writer -> {});
+    entries.clear();
+    applyCatalog();
+    applyCommand(new ShardCommand.Outcome(prepare.txnId(), commitTimestamp));
+    writeCheckpoint(writer -> {});
+
+    PinnedSnapshot pinned =
+        state.getData().getRecentChanges().pinSnapshot(scanTimestamp, 0, Key.SLOT_COUNT);
+    if (isRetained) {
+      pinned.close();
+      reopenState();
+      RetainedSnapshot retained =
+          new RetainedSnapshot(
+              ++now, scanTimestamp, 0, Key.SLOT_COUNT, ExpiryCutoff.INITIAL, List.of(), 0);
+      applyCommand(new ShardCommand.StartSnapshot(retained));
+      applyCommit(++now, new Write.Put(key, new byte[] {'2'}, 0));
+      writeCheckpoint(writer -> {});
+      pinned = state.getData().getReplacedValues().pinRetained(retained);
+    }
+    assertThat(scanValues(pinned)).isEqualTo(Map.of(key, "1"));
+    assertThat(formatValue(pinned.readEntry(key))).isEqualTo("1");
+  }
+
+  private void runRandomSteps(long seed, Runnable extraStep) {
+    random = new SplittableRandom(seed);
+    for (int step = 0; step < 1200; step++) {
+      extraStep.run();
+      now += random.nextLong(1, SECOND);
+      for (int i = random.nextInt(30); i > 0; i--) {
+        commitWrite();
+      }
+      applyCutoff();
+      if (random.nextInt(12) == 0) {
+        changeCatalog();
+      }
+      if (random.nextInt(step / 100 % 2 == 0 ? 3 : 60) == 0) {
+        writeCheckpoint(writer -> {});
+      }
+      if (random.nextInt(400) == 0) {
+        splitShard();
+      } else if (random.nextInt(40) == 0) {
+        writeCheckpoint(writer -> {});
+        reopenState();
+      } else if (random.nextInt(40) == 0) {
+        checkSnapshots();
+      }
+    }
+    checkSnapshots();
+    entries.clear();
+    applyCatalog();
+    List.copyOf(scans).forEach(this::endScan);
+    writeCheckpoint(writer -> {});
+    assertThat(countLayerValues()).isZero();
+  }
+
+  private void changeScans() {
+    if (random.nextInt(8) == 0) {
+      if (random.nextInt(8) < scans.size()) {
+        endScan(scans.get(random.nextInt(scans.size())));
+      } else {
+        startScan(now - random.nextLong(MAX_DELAY_MICROS));
+      }
+    } else if (random.nextInt(12) == 0) {
+      writeBurst();
+    }
+  }
+
+  private void startScan(long timestamp) {
+    minCommitTimestamp = Math.max(minCommitTimestamp, timestamp + 1);
+    long cutoffTimestamp = cutoffTimestamps.floor(timestamp);
+    ExpiryCutoff cutoff = new ExpiryCutoff(cutoffTimestamp, cutoffTimestamp, List.of());
+    RetainedSnapshot scan =
+        new RetainedSnapshot(
+            ++now, timestamp, state.getFirstSlot(), state.getEndSlot(), cutoff, List.of(), 0);
+    Map<Key, String> expected = computeValues(timestamp);
+    List<Key> changedKeys = new ArrayList<>();
+    List<byte[]> values = new ArrayList<>();
+    commitsByKey.forEach(
+        (key, commits) -> {
+          if (commits.stream().anyMatch(commit -> commit.timestamp() > timestamp)) {
+            changedKeys.add(key);
+            values.add(encodeValue(expected.get(key)));
+          }
+        });
+    applyCommand(new ShardCommand.StartSnapshot(scan));
+    applyCommand(new ShardCommand.CompleteSnapshot(scan, changedKeys, values));
+    scans.add(scan);
+  }
+
+  private static byte[] encodeValue(String value) {
+    return value == null
+        ? null
+        : StoredValues.encodeValue(
+            value.getBytes(StandardCharsets.UTF_8), StoredValues.NO_EXPIRY, ValueKind.PLAIN);
+  }
+
+  private void endScan(RetainedSnapshot scan) {
+    scans.remove(scan);
+    applyCommand(new ShardCommand.DropSnapshot(scan.id()));
+    state.getData().getReplacedValues().trimScans(Long.MAX_VALUE);
+  }
+
+  /** Deletes one missing key so often that every scan asks for a layer. */
+  private void writeBurst() {
+    Key key =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> Key.of("missing:" + index))
+            .filter(this::hasKey)
+            .findFirst()
+            .orElseThrow();
+    for (int i = 0; i < RetainedSnapshots.MIN_LAYER_WRITE_COUNT; i++) {
+      applyCommand(createPrepare(++now, new Write.Delete(key), shardId));
+    }
+  }
+
+  private void putKeys(String prefix, int keyCount) {
+    for (int i = 0; i < keyCount; i++) {
+      applyCommit(++now, new Write.Put(Key.of(prefix + i), Decimals.formatLong(now), 0));
+    }
+  }
+
   private void commitWrite() {
     int kind = random.nextInt(10);
     Key key =
@@ -163,6 +413,7 @@ class SnapshotLayersTest {
     }
     // Locks order everything but two adds.
     long timestamp = now - (random.nextBoolean() ? 0 : random.nextLong(MAX_DELAY_MICROS));
+    timestamp = Math.max(timestamp, minCommitTimestamp);
     for (Commit earlier : commitsByKey.getOrDefault(key, List.of())) {
       if (!(write instanceof Write.Add && earlier.write() instanceof Write.Add)) {
         timestamp = Math.max(timestamp, earlier.timestamp() + 1);
@@ -204,7 +455,7 @@ class SnapshotLayersTest {
   private void applyCutoff() {
     cutoffTimestamps.add(++now);
     applyCommand(new ShardCommand.Expire(new ExpiryCutoff(now, now, List.of())));
-    state.sweepExpiredKeys(now - 10 * SECOND, () -> {});
+    state.getCollector().sweepExpiredKeys(now - 10 * SECOND, () -> {});
   }
 
   private void applyCommand(ShardCommand command) {
@@ -229,7 +480,8 @@ class SnapshotLayersTest {
 
   private void applyCatalog() {
     applyCommand(
-        new ShardCommand.SetSnapshotCatalog(new SnapshotCatalog(++now, List.copyOf(entries))));
+        new ShardCommand.SetSnapshotCatalog(
+            new SnapshotCatalog(++now, List.copyOf(entries), List.of())));
   }
 
   /** Continues with either part. The parent drops a snapshot before the fork is stored. */
@@ -238,7 +490,8 @@ class SnapshotLayersTest {
     StoreBatch child = state.applySplit(new ShardCommand.Split(splitSlot, shardId + 1));
     boolean followsChild = random.nextBoolean();
     if (followsChild) {
-      applyCommand(new ShardCommand.SetSnapshotCatalog(new SnapshotCatalog(++now, List.of())));
+      applyCommand(
+          new ShardCommand.SetSnapshotCatalog(new SnapshotCatalog(++now, List.of(), List.of())));
     }
     writeCheckpoint(followsChild ? child : writer -> {});
     shardId += followsChild ? 1 : 0;
@@ -249,22 +502,30 @@ class SnapshotLayersTest {
     writeCheckpoint(writer -> {});
     for (SnapshotCatalog.Entry entry : entries) {
       if (entry.timestamp() < now - MAX_DELAY_MICROS) {
-        Map<Key, String> expected = computeValues(entry.timestamp());
-        PinnedSnapshot pinned =
-            state.getData().pinLayer(state.getData().getLayers().findKeptLayer(entry.timestamp()));
-        assertThat(scanValues(pinned))
-            .as("the scan of %s at %d", entry.name(), now)
-            .isEqualTo(expected);
-        commitsByKey.keySet().stream()
-            .filter(this::hasKey)
-            .forEach(
-                key ->
-                    assertThat(formatValue(pinned.readEntry(key)))
-                        .as("%s in %s", key, entry.name())
-                        .isEqualTo(expected.get(key)));
-        pinned.close();
+        ShardData data = state.getData();
+        checkValues(
+            data.pinLayer(data.getLayers().findNamedLayer(entry.timestamp())),
+            entry.timestamp(),
+            entry.name());
       }
     }
+    for (RetainedSnapshot scan : scans) {
+      checkValues(
+          state.getData().getReplacedValues().pinRetained(scan), scan.timestamp(), scan.toString());
+    }
+  }
+
+  private void checkValues(PinnedSnapshot pinned, long timestamp, String name) {
+    Map<Key, String> expected = computeValues(timestamp);
+    assertThat(scanValues(pinned)).as("the scan of %s at %d", name, now).isEqualTo(expected);
+    commitsByKey.keySet().stream()
+        .filter(this::hasKey)
+        .forEach(
+            key ->
+                assertThat(formatValue(pinned.readEntry(key)))
+                    .as("%s in %s", key, name)
+                    .isEqualTo(expected.get(key)));
+    pinned.close();
   }
 
   private Map<Key, String> scanValues(PinnedSnapshot pinned) {
@@ -307,6 +568,18 @@ class SnapshotLayersTest {
           }
         });
     return values;
+  }
+
+  private int countPrivateValues() {
+    List<byte[]> keys = new ArrayList<>();
+    try (StoreView view = store.openView()) {
+      for (RetainedSnapshot scan : scans) {
+        view.scan(
+            StoreKeys.getMetadataRange(shardId, "shard/scan/" + Long.toHexString(scan.id())),
+            (key, value) -> keys.add(key));
+      }
+    }
+    return keys.size();
   }
 
   private int countLayerValues() {
@@ -356,7 +629,7 @@ class SnapshotLayersTest {
         new HybridClock(() -> now),
         () -> now,
         keyCount -> {},
-        () -> ClusterVersions.THIRD);
+        () -> clusterVersion);
   }
 
   private Store openStore() {

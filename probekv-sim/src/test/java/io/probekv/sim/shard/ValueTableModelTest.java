@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.core.shard.data.KeyLoader;
+import io.probekv.core.shard.data.ReplacedValues;
 import io.probekv.core.shard.data.RetainedSnapshots;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.ValueTable;
@@ -88,8 +89,11 @@ final class ValueTableModelTest {
               store,
               now,
               ExpiryCutoff.INITIAL,
-              new RetainedSnapshots(store, 1, "scan"),
-              new SnapshotLayers(store, store, 1, 0));
+              new ReplacedValues(
+                  store,
+                  new RetainedSnapshots(store, 1, "scan"),
+                  new SnapshotLayers(store, store, 1, 0),
+                  () -> false));
     }
 
     List<Key> listKeys() {
@@ -318,7 +322,11 @@ final class ValueTableModelTest {
       assertSameValue(replica.data.readAt(key, timestamp), key, timestamp);
       if (listsChanges) {
         Map<Key, byte[]> earlier =
-            replica.data.readChanges(timestamp, replica.firstSlot, replica.endSlot).getValues();
+            replica
+                .data
+                .getRecentChanges()
+                .readChanges(timestamp, replica.firstSlot, replica.endSlot)
+                .getValues();
         for (Key other : replica.listKeys()) {
           assertSameValue(earlier.getOrDefault(other, getExpected(other, now)), other, timestamp);
         }

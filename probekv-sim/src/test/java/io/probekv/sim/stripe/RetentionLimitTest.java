@@ -7,8 +7,10 @@ import io.probekv.client.AsyncTransaction;
 import io.probekv.client.ScanPage;
 import io.probekv.client.TransactionOptions;
 import io.probekv.core.node.NodeSettings;
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.client.SimClusterClients;
@@ -51,6 +53,33 @@ final class RetentionLimitTest extends StripeFixture {
 
     assertThatThrownBy(() -> readRestAfterRestarts(firstPage))
         .hasStackTraceContaining("shard 1 has not retained the scan's snapshot");
+  }
+
+  @Test
+  void rejectedPinsDoNotCountAgainstTheLimit() {
+    int[] rejectionCount = {0};
+    cluster
+        .getNetwork()
+        .addFilter(
+            sent -> {
+              if (!(sent.message() instanceof ShardMessage.PinSnapshot pin)
+                  || rejectionCount[0] == MAX_RESTART_COUNT) {
+                return true;
+              }
+              rejectionCount[0]++;
+              var rejection =
+                  new CoordinatorMessage.Rejected(
+                      pin.txnId(), pin.waitId(), ErrorCode.UNAVAILABLE, "lacks the snapshot");
+              cluster
+                  .getNetwork()
+                  .deliverMessage(new Envelope(sent.to(), sent.from(), rejection, sent.epochId()));
+              return false;
+            });
+
+    ScanPage firstPage = readFirstPage(1);
+
+    assertThat(rejectionCount[0]).isEqualTo(MAX_RESTART_COUNT);
+    assertThat(readRestAfterRestarts(firstPage).entries()).hasSize(KEY_COUNT - 1);
   }
 
   private ScanPage readFirstPage(int evictionCount) {

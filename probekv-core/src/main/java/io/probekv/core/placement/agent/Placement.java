@@ -54,7 +54,7 @@ public final class Placement implements ClusterView, ReplicaListener {
   private @Nullable ServerPlacement server;
   private @Nullable ReplicaHost replicas;
   private @Nullable ReplicaAgent agent;
-  private Set<Integer> unfitServerIds = Set.of();
+  private Set<Integer> ineligibleLeaderIds = Set.of();
   private int unscannedTickCount;
   private boolean isStartupPending = true;
   private boolean isScanScheduled;
@@ -137,8 +137,8 @@ public final class Placement implements ClusterView, ReplicaListener {
   }
 
   @Override
-  public boolean isUnfitLeader(int serverId) {
-    return unfitServerIds.contains(serverId);
+  public boolean isIneligibleLeader(int serverId) {
+    return ineligibleLeaderIds.contains(serverId);
   }
 
   /** Opens the placement group's state machine, on loop 0. */
@@ -153,7 +153,7 @@ public final class Placement implements ClusterView, ReplicaListener {
    */
   public void start(ReplicaHost replicaHost, LocalShards shards, Runnable onRemoved) {
     replicas = replicaHost;
-    agent = new ReplicaAgent(loop, replicaHost, shards, router, this::isUnfitLeader);
+    agent = new ReplicaAgent(loop, replicaHost, shards, router, this::isIneligibleLeader);
     loop.setEpochId(router.getClusterMap().getEpochId());
     CatchUpMonitor monitor = new CatchUpMonitor(loop, replicaHost, shards);
     loop.schedule(loop.getRandom().nextLong(1, TICK_MS), () -> tick(monitor, onRemoved));
@@ -244,20 +244,6 @@ public final class Placement implements ClusterView, ReplicaListener {
   }
 
   @Override
-  public String getZone(int serverId) {
-    ServerInfo info = router.getClusterMap().findServer(serverId);
-    return info == null ? "" : info.zone();
-  }
-
-  @Override
-  public List<Integer> listServersInZone(String zone) {
-    return router.getClusterMap().servers().stream()
-        .filter(info -> info.zone().equals(zone))
-        .map(ServerInfo::id)
-        .toList();
-  }
-
-  @Override
   public @Nullable EmptyGroup createEmptyGroup(int groupId) {
     return agent == null ? null : agent.createEmptyGroup(groupId);
   }
@@ -328,9 +314,9 @@ public final class Placement implements ClusterView, ReplicaListener {
 
   /** Copies what only loop 0 learns to all loops, if it has changed. */
   private void publishServerState(PlacementClient client) {
-    Set<Integer> serverIds = client.getUnfitServerIds();
+    Set<Integer> serverIds = client.getIneligibleLeaderIds();
     boolean isPending = client.getStartup().needsProgress();
-    if (serverIds.equals(unfitServerIds) && isPending == isStartupPending) {
+    if (serverIds.equals(ineligibleLeaderIds) && isPending == isStartupPending) {
       return;
     }
     for (int i = 0; i < loop.getLoopCount(); i++) {
@@ -338,7 +324,7 @@ public final class Placement implements ClusterView, ReplicaListener {
       loop.runOnLoop(
           i,
           () -> {
-            sibling.unfitServerIds = serverIds;
+            sibling.ineligibleLeaderIds = serverIds;
             sibling.isStartupPending = isPending;
           });
     }

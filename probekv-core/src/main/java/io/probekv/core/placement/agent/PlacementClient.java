@@ -39,7 +39,7 @@ final class PlacementClient {
   private final List<LoopReport> loopReports;
   private final long startMs;
   private final ServerStartup startup;
-  private Set<Integer> unfitServerIds = Set.of();
+  private Set<Integer> ineligibleLeaderIds = Set.of();
   private long nextReportMs;
   private long earliestReportMs;
   private int lastRecipientId;
@@ -68,8 +68,8 @@ final class PlacementClient {
   }
 
   /** Returns the servers that are slow or starting. */
-  Set<Integer> getUnfitServerIds() {
-    return unfitServerIds;
+  Set<Integer> getIneligibleLeaderIds() {
+    return ineligibleLeaderIds;
   }
 
   List<SlowServer> getSlowServers() {
@@ -153,7 +153,7 @@ final class PlacementClient {
     serverMap.applyDeltas(accepted.deltas());
     router.recordLeader(PLACEMENT_GROUP_ID, from);
     slowServers = accepted.slowServers();
-    unfitServerIds =
+    ineligibleLeaderIds =
         Stream.concat(
                 slowServers.stream().map(SlowServer::serverId),
                 accepted.startingServerIds().stream())

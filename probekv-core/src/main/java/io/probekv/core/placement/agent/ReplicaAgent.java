@@ -49,7 +49,7 @@ final class ReplicaAgent {
   private final ReplicaHost replicas;
   private final LocalShards shards;
   private final MapRouter router;
-  private final IntPredicate isUnfitLeader;
+  private final IntPredicate isIneligibleLeader;
   private final Map<Integer, Target> targets = new TreeMap<>();
   private final Map<Integer, RateMeter> rateMeters = new HashMap<>();
   private final Map<Integer, Long> orphanedSinceMs = new HashMap<>();
@@ -62,8 +62,8 @@ final class ReplicaAgent {
       ReplicaHost replicas,
       LocalShards shards,
       MapRouter router,
-      IntPredicate isUnfitLeader) {
-    this.isUnfitLeader = isUnfitLeader;
+      IntPredicate isIneligibleLeader) {
+    this.isIneligibleLeader = isIneligibleLeader;
     this.loop = loop;
     this.replicas = replicas;
     this.shards = shards;
@@ -240,7 +240,7 @@ final class ReplicaAgent {
     }
     if (surplusVoterId == status.serverId()) {
       // The sort is stable, so the last of the fit voters succeeds.
-      currentTargets.sort(Comparator.comparing(id -> !isUnfitLeader.test(id)));
+      currentTargets.sort(Comparator.comparing(id -> !isIneligibleLeader.test(id)));
       replicas.transferLeadership(status.groupId(), currentTargets.get(currentTargets.size() - 1));
     } else {
       replicas.removeMember(status.groupId(), surplusVoterId);

@@ -28,7 +28,7 @@ final class ServerStartup {
     /** Placement returns its share of the leaderships. */
     RETURNING,
     /** It has its share. A slow verdict still makes it unready, until the timeout. */
-    PROBATION,
+    CHECKING_SPEED,
     FINISHED
   }
 
@@ -89,7 +89,7 @@ final class ServerStartup {
     return switch (phase) {
       case CATCHING_UP -> "starting: its replicas are catching up";
       case WARMING_UP -> "starting: it is warming up";
-      case RETURNING, PROBATION -> {
+      case RETURNING, CHECKING_SPEED -> {
         if (!slowness.isEmpty()) {
           yield "starting: it is slow; " + slowness;
         }
@@ -107,7 +107,7 @@ final class ServerStartup {
     }
     if (loop.getMonotonicMs() >= deadlineMs
         || (phase == Phase.IDLE && leadsShards)
-        || (isCutOff && (phase == Phase.RETURNING || phase == Phase.PROBATION))) {
+        || (isCutOff && (phase == Phase.RETURNING || phase == Phase.CHECKING_SPEED))) {
       finish();
     } else if (phase == Phase.IDLE
         && (isClusterBusy
@@ -115,7 +115,7 @@ final class ServerStartup {
       enterPhase(Phase.WARMING_UP, RETURN_TIMEOUT_MS);
       warmUp.accept(this::finishWarmUp);
     } else if (phase == Phase.RETURNING && !awaitsLeaderships) {
-      phase = Phase.PROBATION;
+      phase = Phase.CHECKING_SPEED;
     }
   }
 

@@ -57,7 +57,8 @@ public final class PlacementGroup implements StateMachine {
    *
    * @param skippedServerIds the ids that only a lost log may have used. After a loss at cluster
    *     version 1, {@code nextServerId} has not passed them.
-   * @param survivingMapVersion the version from which the last accepted loss resumed, or 0
+   * @param survivingMapVersion the version from which the last accepted loss resumed, or 0. Only a
+   *     loss that release 1.1.0 has accepted needs it, because it has no epoch.
    */
   record State(
       int clusterVersion,
@@ -153,6 +154,16 @@ public final class PlacementGroup implements StateMachine {
     return serverId >= state.getFreeServerId() || state.skippedServerIds().contains(serverId);
   }
 
+  /** Returns the version from which the first loss of this group after {@code version} resumed. */
+  long findSurvivingVersion(long version) {
+    return serverMap.getMap().epochs().stream()
+        .filter(epoch -> epoch.hasResumed(PLACEMENT_GROUP_ID, 0))
+        .filter(epoch -> ClusterEpoch.getNumber(epoch.id()) > LossEpochs.decodeEpoch(version))
+        .findFirst()
+        .map(ClusterEpoch::mapVersion)
+        .orElse(state.survivingMapVersion());
+  }
+
   ClusterMap getMap() {
     return state.map();
   }
@@ -211,7 +222,11 @@ public final class PlacementGroup implements StateMachine {
   }
 
   private static int getMaxShardId(ClusterMap map) {
-    return map.shards().stream().mapToInt(ShardInfo::id).max().orElseThrow();
+    return map.shards().stream()
+        .mapToInt(ShardInfo::id)
+        .filter(id -> id < ClusterMap.FIRST_SUBSTITUTE_SHARD_ID)
+        .max()
+        .orElseThrow();
   }
 
   /** Returns the changes after {@code version}, or null if they are no longer retained. */
@@ -275,13 +290,13 @@ public final class PlacementGroup implements StateMachine {
     return Objects.requireNonNullElse(state.snapshots(), SnapshotCatalog.EMPTY);
   }
 
-  void proposeSnapshots(List<SnapshotCatalog.Entry> entries, Runnable onApplied) {
+  void proposeSnapshots(SnapshotCatalog catalog, Runnable onApplied) {
     MapDelta delta = startProposal(List.of(), List.of(), List.of(), onApplied);
     proposeDelta(
         getClusterVersion(),
         delta,
         state.nextShardId(),
-        new SnapshotCatalog(delta.version(), entries),
+        new SnapshotCatalog(delta.version(), catalog.entries(), catalog.removedRequestIds()),
         null);
   }
 

@@ -125,7 +125,7 @@ public final class PlacementLeader {
   private void repeatLostJoin(ServerInfo server, long knownVersion) {
     ClusterMap map = group.getMap();
     if (!group.isUnusedServerId(server.id())
-        || knownVersion <= group.getState().survivingMapVersion()
+        || knownVersion <= group.findSurvivingVersion(knownVersion)
         || map.findServerByAddress(server.address()) != null
         || map.servers().size() >= ClusterMap.MAX_SERVERS) {
       loop.send(server.id(), new FullMap(map, true));

@@ -12,7 +12,6 @@ import io.probekv.protocol.peer.PlacementMessage;
 import io.probekv.protocol.snapshot.SnapshotCatalog;
 import io.probekv.protocol.snapshot.SnapshotCatalog.Entry;
 import io.probekv.protocol.snapshot.SnapshotCatalog.Phase;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -118,6 +117,11 @@ public final class SnapshotPlanner {
     if (problem != null) {
       return Reply.Failure.of(ErrorCode.ERR, problem);
     }
+    if (group.getSnapshots().removedRequestIds().contains(request.requestId())) {
+      return Reply.Failure.of(
+          ErrorCode.ERR,
+          "the snapshot '" + request.name() + "' was created, and has been deleted or has expired");
+    }
     if (existing != null && existing.phase() == Phase.PUBLISHED) {
       return Reply.Failure.of(
           ErrorCode.ERR,
@@ -187,7 +191,7 @@ public final class SnapshotPlanner {
     if (reported != null
         && reported.version() > group.getSnapshots().version()
         && group.canPropose()) {
-      group.proposeSnapshots(reported.entries(), this::onCatalogChanged);
+      group.proposeSnapshots(reported, this::onCatalogChanged);
     }
     boolean wasSynced = distributor.isSynced();
     distributor.recordReport(report);
@@ -251,12 +255,8 @@ public final class SnapshotPlanner {
   /** Does nothing while another proposal is pending, so its callers are repeated. */
   private void replaceEntry(@Nullable Entry removed, @Nullable Entry added) {
     if (group.canPropose()) {
-      List<Entry> entries = new ArrayList<>(group.getSnapshots().entries());
-      entries.remove(removed);
-      if (added != null) {
-        entries.add(added);
-      }
-      group.proposeSnapshots(entries, this::onCatalogChanged);
+      group.proposeSnapshots(
+          group.getSnapshots().replaceEntry(removed, added), this::onCatalogChanged);
     }
   }
 

@@ -41,7 +41,7 @@ public final class LoadPlanner {
   private final boolean isEnabled;
 
   /** The returning servers to which the last plan had nothing to give. */
-  private final Set<Integer> settledServerIds = new HashSet<>();
+  private final Set<Integer> balancedServerIds = new HashSet<>();
 
   public LoadPlanner(
       Loop loop, ReportTable reports, ActionTable actions, PlacementSettings settings) {
@@ -61,7 +61,7 @@ public final class LoadPlanner {
     return isEnabled
         && map.isActive(serverId)
         && (reports.isStarting(serverId)
-            || (reports.isReturning(serverId) && !settledServerIds.contains(serverId)));
+            || (reports.isReturning(serverId) && !balancedServerIds.contains(serverId)));
   }
 
   /** Makes one plan, {@code elapsedMs} after the previous one. */
@@ -81,7 +81,7 @@ public final class LoadPlanner {
                 Collectors.groupingBy(
                     ServerInfo::zone, Collectors.mapping(ServerInfo::id, Collectors.toList())));
     serverIdsByZone.values().forEach(serverIds -> balanceReplicas(serverIds, load));
-    settledServerIds.clear();
+    balancedServerIds.clear();
     for (ServerInfo server : map.servers()) {
       if (reports.isReturning(server.id()) && isAvailable(server.id())) {
         returnLeaderships(server.id(), load);
@@ -105,7 +105,7 @@ public final class LoadPlanner {
               .filter(candidate -> candidate.gain() >= settings.minCooldownGain())
               .toList();
       if (candidates.isEmpty() && count == 0) {
-        settledServerIds.add(serverId);
+        balancedServerIds.add(serverId);
       }
       Optional<Candidate> best =
           candidates.stream()

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,9 @@ public final class ReportTable {
     double[] costRatios = {1};
 
     boolean isOverloaded;
+
+    /** By how much its mean loop's utilization exceeds that of the previous measurement window. */
+    double risePercent;
 
     /** When the reports began to show a saturated loop, or {@link Long#MAX_VALUE}. */
     long saturatedSinceMs = Long.MAX_VALUE;
@@ -118,6 +122,7 @@ public final class ReportTable {
   private long reportIntervalMs;
   private double medianPercent;
   private boolean hasSpareCapacity;
+  private long confirmationMs;
 
   public ReportTable(Loop loop, PlacementSettings settings) {
     this.loop = loop;
@@ -148,6 +153,14 @@ public final class ReportTable {
 
   public void recordReport(int serverId, ServerReport report) {
     ServerEntry server = getServer(serverId);
+    if (server.report != null) {
+      double risePercent =
+          computeMeanPercent(report.loops()) - computeMeanPercent(server.report.loops());
+      // An early report may repeat the previous window.
+      if (risePercent != 0 || loop.getMonotonicMs() - server.reportMs >= LoopMeter.WINDOW_MS) {
+        server.risePercent = risePercent;
+      }
+    }
     server.report = report;
     server.reportMs = loop.getMonotonicMs();
     server.rebuildDelayStartMs = server.reportMs;
@@ -224,16 +237,14 @@ public final class ReportTable {
    * than load, so a loop with less load is expected to cost more for each unit.
    */
   void updateCostFactors(LoadModel load, long elapsedMs) {
-    medianPercent =
-        Statistics.computeMedian(
-            servers.keySet().stream()
-                .filter(this::isUp)
-                .mapToDouble(
-                    id ->
-                        getLoopReports(id).stream()
-                            .mapToInt(LoopReport::busyPercent)
-                            .average()
-                            .orElse(0)));
+    medianPercent = computeMedian(id -> computeMeanPercent(getLoopReports(id)));
+    // Idle or rising windows may predate a load that saturates all servers, so the next must
+    // arrive.
+    boolean isLoadSteady =
+        medianPercent >= BASE_BUSY_PERCENT
+            && computeMedian(id -> getServer(id).risePercent) <= BASE_BUSY_PERCENT;
+    confirmationMs =
+        SATURATION_CONFIRMATION_MS + (isLoadSteady ? 0 : LoopMeter.WINDOW_MS + reportIntervalMs);
     long saturatedCount =
         servers.values().stream()
             .filter(server -> server.isUp && server.saturatedSinceMs != Long.MAX_VALUE)
@@ -263,6 +274,16 @@ public final class ReportTable {
         });
   }
 
+  /** Returns the median of {@code getValue} over the servers that are up. */
+  private double computeMedian(ToDoubleFunction<Integer> getValue) {
+    return Statistics.computeMedian(
+        servers.keySet().stream().filter(this::isUp).mapToDouble(getValue));
+  }
+
+  private static double computeMeanPercent(List<LoopReport> loops) {
+    return loops.stream().mapToInt(LoopReport::busyPercent).average().orElse(0);
+  }
+
   /**
    * Returns how many times more than usual a unit of load costs on the shard's loop, for example
    * because of reads or a slower machine. An excess within the planner's margin does not count.
@@ -285,8 +306,7 @@ public final class ReportTable {
     return hasSpareCapacity
         && !loops.isEmpty()
         && loops.get(shard.id() % loops.size()).isSaturated()
-        && loop.getMonotonicMs() - SATURATION_CONFIRMATION_MS
-            >= getServer(serverId).saturatedSinceMs;
+        && loop.getMonotonicMs() - confirmationMs >= getServer(serverId).saturatedSinceMs;
   }
 
   /** Returns whether a loop was saturated so recently that its cost factor may not show it yet. */

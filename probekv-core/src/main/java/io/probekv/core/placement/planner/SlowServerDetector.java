@@ -153,7 +153,7 @@ final class SlowServerDetector {
               serverId,
               (long) score.latencyMicros(),
               (long) score.referenceMicros(),
-              score.figureName());
+              score.metricName());
       // 1.5 times the limit counts in full, and a marginal excess must last much longer.
       double suspicionRate = server.isOutlier ? Math.min(1, 2 * (excess - 1)) : -0.5;
       if (isReassessmentDue) {

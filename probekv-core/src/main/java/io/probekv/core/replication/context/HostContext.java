@@ -30,7 +30,6 @@ public final class HostContext {
   public final FollowerRanking followerRanking = new FollowerRanking();
   public final TickSchedule tickSchedule = new TickSchedule();
   public final PeerLoops peerLoops = new PeerLoops(this);
-  public final WitnessDirectory witnesses = new WitnessDirectory(this);
   public boolean logsElections = true;
 
   private BooleanSupplier allowsDeferredFollowers = () -> true;

@@ -11,7 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
  */
 public final class PeerLoops {
   /** One heartbeat may be lost or late. Below the shortest election timeout. */
-  private static final int SILENCE_MS = 2 * Timeouts.HEARTBEAT_MS;
+  private static final int HEARTBEAT_TIMEOUT_MS = 2 * Timeouts.HEARTBEAT_MS;
 
   /** One loop of one process. */
   public static final class PeerLoop {
@@ -23,7 +23,7 @@ public final class PeerLoops {
 
     private final IntOpenHashSet groupIds = new IntOpenHashSet();
     private long heardAtMs;
-    private boolean isSilent;
+    private boolean isUnresponsive;
 
     private PeerLoop(int serverId, long loopId, int routingGroupId) {
       this.serverId = serverId;
@@ -35,8 +35,8 @@ public final class PeerLoops {
       return heardAtMs;
     }
 
-    public boolean isSilent() {
-      return isSilent;
+    public boolean isUnresponsive() {
+      return isUnresponsive;
     }
   }
 
@@ -77,7 +77,7 @@ public final class PeerLoops {
     PeerLoop peer = loopsById.get(loopId);
     if (peer != null) {
       peer.heardAtMs = context.getNowMs();
-      peer.isSilent = false;
+      peer.isUnresponsive = false;
     }
   }
 
@@ -89,10 +89,10 @@ public final class PeerLoops {
       context.tickSchedule.activateAll();
     }
     for (PeerLoop peer : loopsById.values()) {
-      if (!peer.isSilent
-          && (context.getNowMs() - peer.heardAtMs > SILENCE_MS
+      if (!peer.isUnresponsive
+          && (context.getNowMs() - peer.heardAtMs > HEARTBEAT_TIMEOUT_MS
               || context.loop.isUnreachable(peer.serverId))) {
-        peer.isSilent = true;
+        peer.isUnresponsive = true;
         peer.groupIds.forEach(context.tickSchedule::activateGroup);
       }
       if (allowsQuiescence && context.isHeartbeatTick()) {

@@ -190,12 +190,11 @@ public record HardState(
         lostIndex,
         incarnations,
         newest,
-        getHistory().withRemoval(null).withExclusions(List.of()));
+        getHistory().withRemoval(null));
   }
 
   /** Returns what a new replica of the group on this server must keep. */
   public HardState toInitialState() {
-    ReplicaHistory kept = history == null ? null : history.withExclusions(List.of());
     return new HardState(
         version,
         0,
@@ -206,6 +205,6 @@ public record HardState(
         0,
         incarnations,
         null,
-        tombstone == null ? kept : getHistory().withRemoval(tombstone));
+        tombstone == null ? history : getHistory().withRemoval(tombstone));
   }
 }

@@ -1,6 +1,5 @@
 package io.probekv.core.replication.format;
 
-import io.probekv.protocol.peer.Exclusion;
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage.ForkPoint;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param learnerVoteTerm the last term in which this server may have voted for a candidate whose
  *     promotion it did not know to be committed, or 0
  * @param listedCopy reserved
- * @param exclusions the records that this replica has authored or holds
  */
 public record ReplicaHistory(
     @Nullable Removed removal,
@@ -29,33 +27,25 @@ public record ReplicaHistory(
     @Nullable ForkPoint forkPoint,
     @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) long learnerVoteTerm,
     @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
-        @Nullable ListedCopy listedCopy,
-    @Since(ClusterVersions.THIRD) List<Exclusion> exclusions) {
+        @Nullable ListedCopy listedCopy) {
   /** Reserved: what the {@code accept-loss} of release 1.1.0 had offered. */
   public record ListedCopy(LogPosition position, long timestamp) {}
 
-  static final ReplicaHistory EMPTY = new ReplicaHistory(null, List.of(), null, 0, null, List.of());
+  static final ReplicaHistory EMPTY = new ReplicaHistory(null, List.of(), null, 0, null);
 
   /** After a recovery, only a member that took no part in it has an earlier incarnation. */
   private static final int RETAINED_INCARNATION_COUNT = 8;
 
   public ReplicaHistory withForkPoint(ForkPoint point) {
-    return new ReplicaHistory(
-        removal, ownIncarnations, point, learnerVoteTerm, listedCopy, exclusions);
+    return new ReplicaHistory(removal, ownIncarnations, point, learnerVoteTerm, listedCopy);
   }
 
   public ReplicaHistory withLearnerVoteTerm(long term) {
-    return new ReplicaHistory(removal, ownIncarnations, forkPoint, term, listedCopy, exclusions);
-  }
-
-  public ReplicaHistory withExclusions(List<Exclusion> records) {
-    return new ReplicaHistory(
-        removal, ownIncarnations, forkPoint, learnerVoteTerm, listedCopy, records);
+    return new ReplicaHistory(removal, ownIncarnations, forkPoint, term, listedCopy);
   }
 
   ReplicaHistory withRemoval(@Nullable Removed newRemoval) {
-    return new ReplicaHistory(
-        newRemoval, ownIncarnations, forkPoint, learnerVoteTerm, listedCopy, exclusions);
+    return new ReplicaHistory(newRemoval, ownIncarnations, forkPoint, learnerVoteTerm, listedCopy);
   }
 
   ReplicaHistory withOwnIncarnation(Incarnation incarnation) {
@@ -64,8 +54,7 @@ public record ReplicaHistory(
         Stream.concat(ownIncarnations.stream(), Stream.of(incarnation)).toList(),
         forkPoint,
         learnerVoteTerm,
-        listedCopy,
-        exclusions);
+        listedCopy);
   }
 
   ReplicaHistory withRecoveryFinished() {
@@ -75,7 +64,6 @@ public record ReplicaHistory(
         ownIncarnations.stream().skip(excessCount).toList(),
         forkPoint,
         learnerVoteTerm,
-        null,
-        exclusions);
+        null);
   }
 }

@@ -1,20 +1,16 @@
 package io.probekv.core.replication.host;
 
 import io.probekv.core.replication.KeyRanges;
-import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.apply.AppliedState;
 import io.probekv.core.replication.apply.ApplyListener;
 import io.probekv.core.replication.apply.ReplicaHealth;
 import io.probekv.core.replication.context.HostContext;
-import io.probekv.core.replication.exclusion.ExclusionAuthor;
-import io.probekv.core.replication.exclusion.ExclusionHolder;
 import io.probekv.core.replication.format.HardState;
 import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.core.replication.raft.Elector;
 import io.probekv.core.replication.raft.FollowerQuiescence;
 import io.probekv.core.replication.raft.LeaderState;
 import io.probekv.core.replication.recovery.Recovery;
-import io.probekv.core.replication.recovery.RecoveryResponder;
 import io.probekv.core.replication.state.HardStateStore;
 import io.probekv.core.replication.state.IncarnationFencing;
 import io.probekv.core.replication.state.LeaderTracker;
@@ -26,10 +22,8 @@ import io.probekv.core.replication.stream.CatchUpStreams;
 import io.probekv.core.replication.stream.LogReceiver;
 import io.probekv.core.replication.stream.StreamSource;
 import io.probekv.core.storage.LogStore;
-import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.peer.Incarnation;
-import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage;
 import java.util.List;
 import java.util.Objects;
@@ -38,13 +32,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One server's member of one group. It passes messages and events to its roles, and makes every
- * transition between them.
+ * One server's member of one group. It owns its roles, and makes every transition between them.
+ * {@link MessageDispatcher} passes them their messages.
  *
  * <pre>
  * start, disk not proven current      -> RECOVERING ({@link Recovery})
  * start, disk proven current          -> FOLLOWER
- * FOLLOWER, bound to a removed voter  -> RECOVERING
  * RECOVERING, caught up               -> FOLLOWER
  * FOLLOWER, timeout or transfer       -> CANDIDATE ({@link Elector})
  * CANDIDATE, quorum of votes          -> LEADER ({@link LeaderState})
@@ -74,7 +67,8 @@ final class Replica
   final StoredState storedState;
   final AppliedState appliedState;
   final ReplicaState state;
-  final ExclusionAuthor exclusionAuthor;
+  final MembershipEvidence membershipEvidence;
+  final MessageDispatcher dispatcher;
   private final RaftLog log;
   private final RecoveryStatus recoveryStatus;
   private final IncarnationFencing fencing;
@@ -85,17 +79,9 @@ final class Replica
   private final LogReceiver receiver;
   private final Elector elector;
   private final FollowerQuiescence quiescence;
-  private final RecoveryResponder responder;
-  private final ExclusionHolder exclusionHolder;
   private final ForkStarter forkStarter;
   private @Nullable Recovery recovery;
   private @Nullable LeaderState leader;
-
-  /**
-   * The newest membership that, according to a peer, includes this server. It has the sender's loss
-   * epoch, because indexes repeat after an accepted loss.
-   */
-  private long reportedMembershipVersion;
 
   private boolean isQuarantined;
   private boolean isClosed;
@@ -118,9 +104,8 @@ final class Replica
     receiver = new LogReceiver(state, appliedState, health, catchUpStreams, this::isCurrentStream);
     elector = new Elector(state, appliedState, health, this);
     quiescence = new FollowerQuiescence(state, appliedState, health, elector);
-    responder = new RecoveryResponder(state, appliedState, this::commitIncarnation);
-    exclusionAuthor = new ExclusionAuthor(state);
-    exclusionHolder = new ExclusionHolder(state);
+    membershipEvidence = new MembershipEvidence(state);
+    dispatcher = new MessageDispatcher(this, health, catchUpStreams, receiver, elector, quiescence);
   }
 
   /** Starts from {@code storedLog}, which is null for a replica that is new to the log. */
@@ -160,29 +145,6 @@ final class Replica
 
   @Nullable Recovery getRecovery() {
     return recovery;
-  }
-
-  /**
-   * Returns whether this server may have been a member after {@code removal}, which is then
-   * outdated.
-   */
-  boolean isMemberAfter(RaftMessage.Removed removal) {
-    if (state.precedesAcceptedLoss(removal)) {
-      return true;
-    }
-    if (log.getLastIndex() > 0
-        && LossEpochs.getEpoch(log.getLastPosition().term()) < removal.lossEpoch()) {
-      // The indexes of this log may refer to entries that have been lost.
-      return false;
-    }
-    long index = removal.commitIndex();
-    Membership membership =
-        log.getMembership().isMember(context.serverId)
-            ? log.getMembership()
-            : log.getCommittedMembership();
-    return reportedMembershipVersion
-            > LossEpochs.encodeVersion(removal.lossEpoch() * LossEpochs.TERM_COUNT, index)
-        || (membership.isMember(context.serverId) && membership.index() > index);
   }
 
   /**
@@ -243,35 +205,14 @@ final class Replica
       recoveryStatus.publishLostIndex();
       recovery.tick();
     }
-    if (context.isHeartbeatTick()) {
-      tickExclusions();
-    }
     catchUpStreams.tick();
     appliedState.tick();
-  }
-
-  private void tickExclusions() {
-    if (leader != null) {
-      exclusionAuthor.suspectVoter(leader.findSilentVoter());
-    }
-    if (context.isHandingOver()) {
-      exclusionAuthor.sendShutdownNotices();
-    }
-    exclusionAuthor.tick();
-    if (exclusionAuthor.needsRecovery()) {
-      becomeFollower();
-      exclusionAuthor.onRecoveryStarted();
-      recoveryStatus.markRecovering();
-      recovery = new Recovery(state, appliedState, this);
-      recovery.start();
-    }
   }
 
   /** Replaces {@link #tick} while the replica is quiescent, at longer intervals. */
   void tickWhileIdle() {
     log.tick();
     appliedState.tick();
-    tickExclusions();
     if (leader != null) {
       leader.tickWhileIdle();
     } else if (!quiescence.checkIdle()) {
@@ -280,168 +221,10 @@ final class Replica
   }
 
   /**
-   * Resolves what waits for an absent server, because an operator has declared the disk current.
-   * Returns false if the disk provably is not.
-   */
-  boolean tryTrustDisk() {
-    boolean isTrusted = recovery == null || recovery.tryTrustDisk();
-    if (isTrusted) {
-      state.exclusions().releaseOwnRecords();
-    }
-    return isTrusted;
-  }
-
-  boolean awaitsAbsentServer() {
-    return recovery != null || !exclusionAuthor.describeWait().isEmpty();
-  }
-
-  /** Returns whether {@code message} concerns exclusion records. Those wake no idle group. */
-  private boolean tryHandleExclusionMessage(int from, RaftMessage message) {
-    if (message instanceof RaftMessage.WitnessReply reply) {
-      if (recovery != null) {
-        recovery.handleWitnessReply(from, reply);
-      } else {
-        exclusionAuthor.handleWitnessReply(from, reply);
-      }
-      return true;
-    }
-    if (message instanceof RaftMessage.ShutdownNotice) {
-      exclusionAuthor.handleShutdownNotice(from);
-      return true;
-    }
-    exclusionAuthor.observeSender(from);
-    if (message instanceof RaftMessage.ExclusionUpdate update) {
-      if (admitMessage(update)) {
-        exclusionHolder.handleUpdate(from, update);
-        exclusionAuthor.observeUpdate(from, update);
-      }
-    } else if (message instanceof RaftMessage.ExclusionReply reply) {
-      if (admitMessage(reply)) {
-        exclusionAuthor.handleReply(from, reply);
-      }
-    } else {
-      return false;
-    }
-    return true;
-  }
-
-  private boolean admitMessage(RaftMessage message) {
-    return (recovery == null || recovery.isClaimDurable())
-        && !(message instanceof RaftMessage.FromIncarnation stamped
-            && stamped.sender() != null
-            && !fencing.admitSender(stamped.sender()));
-  }
-
-  void handleMessage(int from, RaftMessage message) {
-    if (tryHandleExclusionMessage(from, message)) {
-      return;
-    }
-    if (leader != null) {
-      leader.observeMessage(from, message);
-    } else {
-      quiescence.observeMessage(message);
-    }
-    if (message instanceof RaftMessage.ToMember request) {
-      long term = LossEpochs.getSenderTerm(request);
-      reportedMembershipVersion =
-          Math.max(
-              reportedMembershipVersion, LossEpochs.encodeVersion(term, request.membershipIndex()));
-      if (recovery != null) {
-        recovery.addHint(from);
-      }
-    }
-    if (!admitMessage(message)) {
-      return;
-    }
-    if (message instanceof RaftMessage.Fenced fenced) {
-      if (recovery != null || mayBeMember(from)) {
-        fencing.mergeIncarnations(from, List.of(fenced.current()));
-      }
-    } else if (message instanceof RaftMessage.StreamReply reply) {
-      handleStreamReply(from, reply);
-    } else if (message instanceof RaftMessage.StreamMessage request) {
-      handleStreamRequest(from, request);
-    } else {
-      handleControlMessage(from, message);
-    }
-  }
-
-  /**
-   * A former member's records are stale, and decide no quorum. The local membership may be stale
-   * too, so a leader or the map must confirm it. See
-   * journal/bugs/removed-voter-fences-successor.md.
-   */
-  private boolean mayBeMember(int serverId) {
-    List<Integer> knownMembers = context.cluster.listKnownMembers(groupId);
-    return log.getMembership().isMember(serverId)
-        || knownMembers.contains(serverId)
-        || (knownMembers.isEmpty() && getLeaderId() == 0);
-  }
-
-  private void handleControlMessage(int from, RaftMessage message) {
-    state.notifyIfRemoved(from);
-    if (message instanceof RaftMessage.VoteRequest request) {
-      elector.handleVoteRequest(from, request);
-    } else if (message instanceof RaftMessage.VoteReply reply) {
-      elector.handleVoteReply(from, reply);
-    } else if (message instanceof RaftMessage.RecoveryRequest request) {
-      discardResponses(from, Recovery.getClaimId(request.nonce()));
-      responder.handleRecoveryRequest(from, request);
-    } else if (message instanceof RaftMessage.RecoveryReply reply && recovery != null) {
-      recovery.handleReply(from, reply);
-    } else if (message instanceof RaftMessage.CatchUpRequest request && leader == null) {
-      catchUpStreams.handleCatchUpRequest(from, request);
-    } else if (message instanceof RaftMessage.Quiesce offer) {
-      quiescence.handleOffer(from, offer);
-    } else if (message instanceof RaftMessage.TimeoutNow request
-        && request.term() == hardStateStore.getTerm()
-        // A delayed request may have timed out. Otherwise the leader repeats it.
-        && !leaderTracker.isInputDelayed()) {
-      leaderTracker.restartTransferTimer();
-      elector.startElection();
-    }
-  }
-
-  private void handleStreamRequest(int from, RaftMessage.StreamMessage request) {
-    RaftMessage.Header header = request.header();
-    observeTerm(header.term());
-    if (!isCurrentStream(header)) {
-      if (header.catchUpId() == 0) {
-        context.loop.send(
-            from,
-            new RaftMessage.AppendRejected(
-                groupId,
-                fencing.getOwnIncarnation(),
-                new RaftMessage.Header(hardStateStore.getTerm(), 0, 0),
-                LogPosition.EMPTY,
-                health.getCondition()));
-      }
-      return;
-    }
-    if (!state.mayFollow(from)) {
-      return;
-    }
-    if (header.catchUpId() == 0) {
-      leaderTracker.setLeaderId(from);
-      if (request instanceof RaftMessage.Append append) {
-        elector.setRoundTripMs(append.roundTripMs());
-        fencing.mergeIncarnations(from, append.incarnations());
-      }
-      elector.recordLeaderContact();
-      if (recovery != null) {
-        recovery.cancelCatchUp();
-      }
-    } else if (recovery != null) {
-      recovery.recordSourceContact();
-    }
-    receiver.handleRequest(from, request);
-  }
-
-  /**
    * Returns whether {@code header} comes from the current term's leader or from the catch-up
    * source.
    */
-  private boolean isCurrentStream(RaftMessage.Header header) {
+  boolean isCurrentStream(RaftMessage.Header header) {
     if (isClosed || isQuarantined) {
       return false;
     }
@@ -450,19 +233,9 @@ final class Replica
         : recovery != null && recovery.isCurrentCatchUp(header.catchUpId());
   }
 
-  private void handleStreamReply(int from, RaftMessage.StreamReply reply) {
-    observeTerm(reply.header().term());
-    if (reply.header().catchUpId() != 0) {
-      catchUpStreams.handleReply(from, reply);
-    } else if (leader != null && reply.header().term() == hardStateStore.getTerm()) {
-      leader.handleReply(from, reply);
-    }
-  }
-
   @Override
   public void onPeerReplaced(Incarnation successor) {
     discardResponses(successor.serverId(), successor.continuityId());
-    exclusionAuthor.onPeerReplaced(successor.serverId());
   }
 
   @Override
@@ -471,16 +244,10 @@ final class Replica
   }
 
   /** Discards the votes and acknowledgements of {@code serverId}, once for each {@code nonce}. */
-  private void discardResponses(int serverId, long nonce) {
+  void discardResponses(int serverId, long nonce) {
     elector.discardVote(serverId);
     if (leader != null) {
       leader.discardAcknowledgements(serverId, nonce);
-    }
-  }
-
-  private void commitIncarnation(Incarnation incarnation, Runnable onCommitted) {
-    if (leader != null) {
-      leader.commitIncarnation(incarnation, onCommitted);
     }
   }
 
@@ -574,7 +341,6 @@ final class Replica
     context.metrics.recoveries.increment();
     recoveryStatus.markRecovered(log.getLastIndex());
     context.logStore.sync(receiver::scheduleAcknowledgement);
-    exclusionAuthor.tick();
   }
 
   /** The replica keeps its log and its vote, as it does during any snapshot. */
@@ -599,14 +365,7 @@ final class Replica
 
   ReplicaStatus getStatus() {
     return new StatusBuilder(
-            state,
-            appliedState,
-            elector,
-            receiver,
-            exclusionAuthor,
-            leader,
-            recovery,
-            isQuarantined)
+            state, appliedState, elector, receiver, leader, recovery, isQuarantined)
         .buildStatus();
   }
 }

@@ -17,6 +17,7 @@ import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.cluster.Inventory;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.Resumption;
+import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.RaftMessage;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -102,7 +103,6 @@ public final class ReplicaHost {
     context.advanceTick();
     context.loop.schedule(Timeouts.TICK_MS, this::tick);
     context.peerLoops.tick();
-    context.witnesses.tick();
     for (int groupId : context.tickSchedule.listActiveIds()) {
       Replica replica = table.findReplica(groupId);
       if (replica != null) {
@@ -156,8 +156,6 @@ public final class ReplicaHost {
   public void handleMessage(int from, RaftMessage message) {
     if (message instanceof RaftMessage.LoopHeartbeat heartbeat) {
       context.peerLoops.recordHeartbeat(heartbeat.loopId());
-    } else if (message instanceof RaftMessage.WitnessReply reply && reply.exclusionId() == 0) {
-      context.witnesses.recordTicket(reply.ticket());
     } else {
       table.handleMessage(from, message);
     }
@@ -199,23 +197,11 @@ public final class ReplicaHost {
   /** From now on transfers every leadership away, and campaigns only if no other voter does. */
   public void startHandover() {
     context.startHandover();
-    for (Replica replica : table.getReplicas()) {
-      if (!replica.isQuarantined()) {
-        replica.exclusionAuthor.sendShutdownNotices();
-      }
-    }
-  }
-
-  /** Returns whether a replica is about to get a record that lets it recover after the shutdown. */
-  public boolean hasPendingExclusion() {
-    return table.getReplicas().stream()
-        .anyMatch(replica -> replica.exclusionAuthor.isRecordPending());
   }
 
   /**
    * Lets the server's recovering replicas rejoin without hearing from every member, except those
-   * whose disk is provably empty or old. They still catch up with the members that answer. It also
-   * releases the replicas that cannot revoke an exclusion record.
+   * whose disk is provably empty or old. They still catch up with the members that answer.
    */
   public void trustDisk(Consumer<? super ClusterReply.Resumed> onReply) {
     Set<Integer> resumedIds = new TreeSet<>();
@@ -224,8 +210,8 @@ public final class ReplicaHost {
         context.loop,
         host -> {
           for (Replica replica : host.table.getReplicas()) {
-            if (replica.awaitsAbsentServer()) {
-              (replica.tryTrustDisk() ? resumedIds : refusedIds).add(replica.groupId);
+            if (replica.getRecovery() != null) {
+              (replica.getRecovery().tryTrustDisk() ? resumedIds : refusedIds).add(replica.groupId);
             }
           }
         },
@@ -301,6 +287,12 @@ public final class ReplicaHost {
   public @Nullable ReplicaStatus findStatus(int groupId) {
     Replica replica = table.findReplica(groupId);
     return replica == null ? null : replica.getStatus();
+  }
+
+  /** Returns the incarnations that the local replica has recorded, or none without a replica. */
+  public List<Incarnation> listIncarnations(int groupId) {
+    Replica replica = table.findReplica(groupId);
+    return replica == null ? List.of() : replica.state.fencing().getIncarnations();
   }
 
   /** Returns the status of every replica whose group is known to exist, by group id. */

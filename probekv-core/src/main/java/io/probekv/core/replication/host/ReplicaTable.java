@@ -4,8 +4,6 @@ import io.probekv.core.replication.KeyRanges;
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.context.Timeouts;
-import io.probekv.core.replication.exclusion.ExclusionHolder;
-import io.probekv.core.replication.exclusion.Witness;
 import io.probekv.core.replication.format.HardState;
 import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.core.storage.KeyRange;
@@ -50,7 +48,6 @@ final class ReplicaTable {
    */
   private final IntOpenHashSet busyGroups = new IntOpenHashSet();
 
-  private @Nullable Witness witness;
   private boolean isStarted;
 
   ReplicaTable(HostContext context, Replica.ForkStarter forkStarter) {
@@ -69,8 +66,6 @@ final class ReplicaTable {
   void openStoredReplicas() {
     Map<Integer, LogStore.RecoveredLog> storedLogs =
         new TreeMap<>(context.logStore.takeRecoveredLogs());
-    LogStore.RecoveredLog witnessLog = storedLogs.remove(RaftMessage.WitnessRequest.GROUP_ID);
-    witness = new Witness(context, witnessLog == null ? null : witnessLog.hardState());
     List<ReplicaRecord> records = ReplicaRecord.readAll(context.store);
     storedLogs.forEach(
         (groupId, storedLog) -> {
@@ -385,7 +380,7 @@ final class ReplicaTable {
     if (replica != null
         && !removal.membership().isMember(context.serverId)
         && !isListedInMapAfter(removal)
-        && !replica.isMemberAfter(removal)
+        && !replica.membershipEvidence.isMemberAfter(removal)
         && replica.tryPrepareRemoval(from, removal)) {
       tombstones.put(replica.groupId, replica.createTombstone(removal.withoutConfirmation()));
       deleteReplica(replica);
@@ -424,12 +419,6 @@ final class ReplicaTable {
   }
 
   void handleMessage(int from, RaftMessage message) {
-    if (message instanceof RaftMessage.WitnessRequest request) {
-      if (witness != null) {
-        witness.handleRequest(from, request);
-      }
-      return;
-    }
     Replica replica = replicas.get(message.groupId());
     if (replica != null && replica.isQuarantined()) {
       return;
@@ -437,7 +426,7 @@ final class ReplicaTable {
     if (message instanceof RaftMessage.Removed removal) {
       handleRemoval(from, removal);
     } else if (replica != null) {
-      replica.handleMessage(from, message);
+      replica.dispatcher.handleMessage(from, message);
     } else if (isStarted && !busyGroups.contains(message.groupId())) {
       handleMessageWithoutReplica(from, message);
     }
@@ -458,7 +447,7 @@ final class ReplicaTable {
     RaftMessage.Removed removal = hardState.tombstone();
     if (message instanceof RaftMessage.ToMember request
         && (removal == null || isAfterRemoval(request, hardState))) {
-      openEmptyReplica(message.groupId()).handleMessage(from, message);
+      openEmptyReplica(message.groupId()).dispatcher.handleMessage(from, message);
     } else if (removal != null) {
       if (message instanceof RaftMessage.RecoveryRequest request) {
         context.loop.send(
@@ -476,10 +465,7 @@ final class ReplicaTable {
                 removal.membership(),
                 removal.membership(),
                 false,
-                hardState.getHistory().learnerVoteTerm(),
-                List.of()));
-      } else if (message instanceof RaftMessage.ExclusionUpdate update) {
-        ExclusionHolder.answerForTombstone(context, hardState, from, update);
+                hardState.getHistory().learnerVoteTerm()));
       }
       if (!removal.membership().isMember(from)) {
         context.loop.send(from, removal.withoutConfirmation());

@@ -1,7 +1,6 @@
 package io.probekv.core.replication.host;
 
 import io.probekv.core.replication.apply.AppliedState;
-import io.probekv.core.replication.exclusion.ExclusionAuthor;
 import io.probekv.core.replication.raft.Elector;
 import io.probekv.core.replication.raft.LeaderState;
 import io.probekv.core.replication.recovery.Recovery;
@@ -18,7 +17,6 @@ record StatusBuilder(
     AppliedState appliedState,
     Elector elector,
     LogReceiver receiver,
-    ExclusionAuthor exclusionAuthor,
     @Nullable LeaderState leader,
     @Nullable Recovery recovery,
     boolean isQuarantined) {
@@ -61,10 +59,6 @@ record StatusBuilder(
     }
     if (recovery != null) {
       return recovery.describeWait();
-    }
-    String revocationWait = exclusionAuthor.describeWait();
-    if (!revocationWait.isEmpty()) {
-      return revocationWait;
     }
     if (leader != null) {
       return leader.describeWait();

@@ -4,7 +4,6 @@ import io.probekv.core.replication.apply.AppliedState;
 import io.probekv.core.replication.apply.ReplicaHealth;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.context.Timeouts;
-import io.probekv.core.replication.state.Exclusions;
 import io.probekv.core.replication.state.HardStateStore;
 import io.probekv.core.replication.state.IncarnationFencing;
 import io.probekv.core.replication.state.LeaderTracker;
@@ -14,7 +13,6 @@ import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.peer.RaftMessage;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.Arrays;
 
 /**
  * A replica's part in elections: its election timer, its campaigns and its votes.
@@ -65,7 +63,6 @@ public final class Elector {
   private final HardStateStore hardStateStore;
   private final RecoveryStatus recoveryStatus;
   private final IncarnationFencing fencing;
-  private final Exclusions exclusions;
   private final LeaderTracker leaderTracker;
   private final AppliedState appliedState;
   private final ReplicaHealth health;
@@ -92,7 +89,6 @@ public final class Elector {
     hardStateStore = state.hardStateStore();
     recoveryStatus = state.recoveryStatus();
     fencing = state.fencing();
-    exclusions = state.exclusions();
     leaderTracker = state.leaderTracker();
     this.appliedState = appliedState;
     this.health = health;
@@ -165,8 +161,6 @@ public final class Elector {
       startPreVote();
     } else if (phase != Phase.IDLE && context.getNowMs() % RESEND_MS == 0) {
       requestVotes();
-      // A revocation may have made the granted votes sufficient.
-      countVote(context.serverId);
     }
   }
 
@@ -268,8 +262,7 @@ public final class Elector {
       return;
     }
     grantedVoters.add(voterId);
-    if (!log.getMembership().containsQuorum(grantedVoters)
-        || !Arrays.stream(exclusions.getRequiredIds()).allMatch(grantedVoters::contains)) {
+    if (!log.getMembership().containsQuorum(grantedVoters)) {
       return;
     }
     if (phase == Phase.PRE_VOTING) {
@@ -294,9 +287,7 @@ public final class Elector {
       transitions.observeTerm(request.term());
     }
     boolean isEligible =
-        !recoveryStatus.isRecovering()
-            && exclusions.maySupport(from)
-            && !request.lastPosition().isBefore(log.getLastPosition());
+        !recoveryStatus.isRecovering() && !request.lastPosition().isBefore(log.getLastPosition());
     boolean isGranted =
         isEligible
             && (request.isPreVote() ? grantPreVote(from, request) : grantVote(from, request));

@@ -64,7 +64,7 @@ public final class FollowerQuiescence {
   /** Precedes every tick. Returns whether the replica needs no further ones. */
   public boolean checkIdle() {
     recordLeaderContact();
-    return leaderLoop != null && !leaderLoop.isSilent() && isHealthy();
+    return leaderLoop != null && !leaderLoop.isUnresponsive() && isHealthy();
   }
 
   public void end() {

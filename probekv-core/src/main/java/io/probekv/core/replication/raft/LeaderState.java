@@ -99,16 +99,6 @@ public final class LeaderState implements Applier.Proposer {
         : "elected; waiting to commit and apply entry " + log.getLastIndex();
   }
 
-  /** Returns the one voter that does not answer, or 0 if there are none or several. */
-  public int findSilentVoter() {
-    List<LogSender> silentSenders =
-        replicator
-            .streamSenders()
-            .filter(sender -> sender.isUnresponsive() && log.getMembership().isVoter(sender.peerId))
-            .toList();
-    return silentSenders.size() == 1 ? silentSenders.get(0).peerId : 0;
-  }
-
   public boolean mustStepDown() {
     return replicator.getQuorumReplyAgeMs() > Timeouts.UNRESPONSIVE_MS
         || log.getUnsyncedBytes() > MAX_UNSYNCED_BYTES;
@@ -128,19 +118,21 @@ public final class LeaderState implements Applier.Proposer {
 
   /** Precedes every tick. Returns whether the leader needs no further ones. */
   public boolean checkIdle() {
-    return replicator.quiescence.isDue() && isSettled() && replicator.quiescence.tryQuiesce();
+    return replicator.quiescence.isDue()
+        && hasNoPendingWork()
+        && replicator.quiescence.tryQuiesce();
   }
 
   /** Replaces {@link #tick} while the leader is idle. */
   public void tickWhileIdle() {
-    if (isSettled()) {
+    if (hasNoPendingWork()) {
       replicator.quiescence.probeUnresponsiveFollowers();
     } else {
       replicator.quiescence.recordActivity();
     }
   }
 
-  private boolean isSettled() {
+  private boolean hasNoPendingWork() {
     return applier.isServing()
         && applier.getAppliedIndex() == log.getLastIndex()
         && transferTarget == null
@@ -315,7 +307,7 @@ public final class LeaderState implements Applier.Proposer {
 
   private boolean isFitVoter(LogSender sender) {
     return log.getMembership().isVoter(sender.peerId)
-        && !context.cluster.isUnfitLeader(sender.peerId);
+        && !context.cluster.isIneligibleLeader(sender.peerId);
   }
 
   /**

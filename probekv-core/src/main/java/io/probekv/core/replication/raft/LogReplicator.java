@@ -1,7 +1,6 @@
 package io.probekv.core.replication.raft;
 
 import io.probekv.core.replication.context.HostContext;
-import io.probekv.core.replication.state.Exclusions;
 import io.probekv.core.replication.state.HardStateStore;
 import io.probekv.core.replication.state.RaftLog;
 import io.probekv.core.replication.state.ReplicaState;
@@ -20,7 +19,6 @@ final class LogReplicator {
   private final HostContext context;
   private final RaftLog log;
   private final HardStateStore hardStateStore;
-  private final Exclusions exclusions;
   private final StreamSource source;
   private final long firstIndex;
   private final List<LogSender> senders = new ArrayList<>();
@@ -31,7 +29,6 @@ final class LogReplicator {
     context = state.context();
     log = state.log();
     hardStateStore = state.hardStateStore();
-    exclusions = state.exclusions();
     this.source = source;
     firstIndex = log.getLastIndex() + 1;
     scheduler = new AppendScheduler(state, senders);
@@ -102,7 +99,7 @@ final class LogReplicator {
   }
 
   void advanceCommitIndex() {
-    long index = getQuorumValue(log.getDurableIndex(), LogSender::getCountedIndex);
+    long index = getQuorumValue(log.getDurableIndex(), LogSender::getMatchIndex);
     // Counting replicas commits only entries of the leader's own term.
     if (index >= firstIndex) {
       log.advanceCommitIndex(index);
@@ -119,19 +116,11 @@ final class LogReplicator {
   }
 
   /**
-   * Returns the largest value that a quorum of voters has reached, with the holders of the leader's
-   * exclusion records. The leader is always a voter.
+   * Returns the largest value that a quorum of voters has reached. The leader is always a voter.
    */
   private long getQuorumValue(long ownValue, ToLongFunction<LogSender> getValue) {
-    long value =
-        log.getMembership().getQuorumValue(voterId -> getVoterValue(voterId, ownValue, getValue));
-    for (int holderId : exclusions.getRequiredIds()) {
-      value =
-          Math.min(
-              value,
-              findSender(holderId) == null ? 0 : getVoterValue(holderId, ownValue, getValue));
-    }
-    return value;
+    return log.getMembership()
+        .getQuorumValue(voterId -> getVoterValue(voterId, ownValue, getValue));
   }
 
   private long getVoterValue(int voterId, long ownValue, ToLongFunction<LogSender> getValue) {

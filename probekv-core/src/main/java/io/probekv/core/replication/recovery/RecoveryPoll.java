@@ -164,7 +164,7 @@ final class RecoveryPoll {
   }
 
   /** Returns the newest committed membership of the logs and the map. */
-  Membership getNewestMembership() {
+  private Membership getNewestMembership() {
     Membership mapMembership = findNewerMapMembership();
     return mapMembership.voters().isEmpty() ? getCommittedMembership() : mapMembership;
   }

@@ -7,10 +7,8 @@ import io.probekv.core.replication.state.IncarnationFencing;
 import io.probekv.core.replication.state.RaftLog;
 import io.probekv.core.replication.state.RecoveryStatus;
 import io.probekv.core.replication.state.ReplicaState;
-import io.probekv.protocol.peer.Exclusion;
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.RaftMessage;
-import java.util.List;
 
 /** Answers the requests of other members' {@link Recovery}. */
 public final class RecoveryResponder {
@@ -44,17 +42,12 @@ public final class RecoveryResponder {
   }
 
   public void handleRecoveryRequest(int from, RaftMessage.RecoveryRequest request) {
-    // A removal after this point may not be durable when the reply is sent.
-    List<Exclusion> records =
-        state.exclusions().getRecords().stream()
-            .filter(record -> record.authorId() == from || record.holderId() == from)
-            .toList();
     fencing.runWhenDurable(
         () -> {
-          sendReply(from, request, false, records);
+          sendReply(from, request, false);
           if (isLearner(from)) {
             committer.commitIncarnation(
-                request.sender(), () -> sendReply(from, request, isLearner(from), records));
+                request.sender(), () -> sendReply(from, request, isLearner(from)));
           }
         });
   }
@@ -65,10 +58,7 @@ public final class RecoveryResponder {
   }
 
   private void sendReply(
-      int serverId,
-      RaftMessage.RecoveryRequest request,
-      boolean isConfirmedLearner,
-      List<Exclusion> records) {
+      int serverId, RaftMessage.RecoveryRequest request, boolean isConfirmedLearner) {
     context.loop.send(
         serverId,
         new RaftMessage.RecoveryReply(
@@ -84,7 +74,6 @@ public final class RecoveryResponder {
             state.getNewestCommittedMembership(),
             log.getMembership(),
             isConfirmedLearner,
-            hardStateStore.getHardState().getHistory().learnerVoteTerm(),
-            records));
+            hardStateStore.getHardState().getHistory().learnerVoteTerm()));
   }
 }

@@ -173,8 +173,7 @@ public final class IncarnationFencing {
     saveAndSync(hardStateStore.getHardState().withIncarnation(incarnation));
   }
 
-  /** {@link #runWhenDurable} waits for this write. */
-  void saveAndSync(HardState hardState) {
+  private void saveAndSync(HardState hardState) {
     hardStateStore.saveHardState(hardState);
     pendingSyncCount++;
     context.logStore.sync(() -> pendingSyncCount--);

@@ -62,12 +62,6 @@ public final class RecoveryStatus {
     isRecovering = !isProven || hardState.hasLostData();
   }
 
-  /** Starts a recovery of a proven disk. It is not stored, so a restart ends it. */
-  public void markRecovering() {
-    isRecovering = true;
-    publishLostIndex();
-  }
-
   public boolean isRecovering() {
     return isRecovering;
   }

@@ -18,7 +18,6 @@ public record ReplicaState(
     StoredState storedState,
     RecoveryStatus recoveryStatus,
     IncarnationFencing fencing,
-    Exclusions exclusions,
     LeaderTracker leaderTracker) {
 
   public static ReplicaState create(
@@ -33,8 +32,6 @@ public record ReplicaState(
             context.logStore, groupId, hardState.withIncarnations(record.inheritedIncarnations()));
     StoredState storedState = new StoredState(context, record);
     RecoveryStatus recoveryStatus = new RecoveryStatus(context, hardStateStore, storedState);
-    IncarnationFencing fencing =
-        new IncarnationFencing(context, groupId, hardStateStore, recoveryStatus, fencingListener);
     return new ReplicaState(
         context,
         groupId,
@@ -42,19 +39,13 @@ public record ReplicaState(
         hardStateStore,
         storedState,
         recoveryStatus,
-        fencing,
-        new Exclusions(context.serverId, hardStateStore, fencing),
+        new IncarnationFencing(context, groupId, hardStateStore, recoveryStatus, fencingListener),
         new LeaderTracker(context, groupId, hardStateStore));
   }
 
   /** Returns the log's committed membership, or that of the replaced tombstone if it is newer. */
   public Membership getNewestCommittedMembership() {
     return createRemoval().membership();
-  }
-
-  /** Returns whether this replica may take and acknowledge the entries of {@code senderId}. */
-  public boolean mayFollow(int senderId) {
-    return exclusions.maySupport(senderId) || recoveryStatus.isRecovering();
   }
 
   /** Tells {@code serverId} if a committed membership has removed it. */

@@ -180,9 +180,7 @@ public final class LogReceiver {
   private void sendAcknowledgement() {
     isAcknowledgementScheduled = false;
     isRefusingEntries = isRefusingEntries && !hasRoomAfter(verifiedIndex);
-    if (acceptedHeader.sequence() != 0
-        && isCurrentStream.test(acceptedHeader)
-        && state.mayFollow(senderId)) {
+    if (acceptedHeader.sequence() != 0 && isCurrentStream.test(acceptedHeader)) {
       loop.send(
           senderId,
           new RaftMessage.AppendAccepted(
@@ -191,8 +189,7 @@ public final class LogReceiver {
               acceptedHeader,
               Math.min(verifiedIndex, log.getDurableIndex()),
               health.getCondition(),
-              isRefusingEntries,
-              state.exclusions().isBound()));
+              isRefusingEntries));
     }
   }
 

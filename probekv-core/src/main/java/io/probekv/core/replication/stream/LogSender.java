@@ -57,9 +57,6 @@ public final class LogSender {
   private long nextIndex;
   private long matchIndex;
 
-  /** The highest match index from a voter that no exclusion record bound. */
-  private long unboundMatchIndex;
-
   /** Replies to earlier requests may come from a disk that the peer has since lost. */
   private long firstValidSequence;
 
@@ -120,11 +117,6 @@ public final class LogSender {
     return matchIndex;
   }
 
-  /** Returns the index up to which the peer counts toward a commit. */
-  public long getCountedIndex() {
-    return Math.min(matchIndex, Math.max(unboundMatchIndex, log.getDurableIndex()));
-  }
-
   public long getAcknowledgedSequence() {
     return acknowledgedSequence;
   }
@@ -161,7 +153,7 @@ public final class LogSender {
   }
 
   public boolean hasLivePeerLoop() {
-    return peerLoop != null && !peerLoop.isSilent();
+    return peerLoop != null && !peerLoop.isUnresponsive();
   }
 
   public boolean isSendingSnapshot() {
@@ -386,10 +378,6 @@ public final class LogSender {
         // Heartbeats continue as probes until the peer has room.
         rewindTo(accepted.matchIndex() + 1);
       }
-      // A recovering peer may adopt a record before it counts.
-      if (!accepted.requiresLeaderSync() && accepted.condition() != Condition.RECOVERING) {
-        unboundMatchIndex = Math.max(unboundMatchIndex, accepted.matchIndex());
-      }
       handleAcceptance(sequence, accepted.matchIndex());
     } else if (reply instanceof RaftMessage.AppendRejected rejected) {
       recordContact(sequence, rejected.condition());
@@ -443,7 +431,6 @@ public final class LogSender {
 
   private void handleRejection(LogPosition hint) {
     matchIndex = Math.min(matchIndex, hint.index());
-    unboundMatchIndex = Math.min(unboundMatchIndex, matchIndex);
     LogPosition candidate = log.findLastPossibleMatch(hint);
     if (candidate.equals(LogPosition.EMPTY)) {
       startSnapshot();
@@ -467,7 +454,6 @@ public final class LogSender {
     recoveryNonce = nonce;
     firstValidSequence = source.allocateSequence();
     matchIndex = 0;
-    unboundMatchIndex = 0;
     acknowledgedSequence = 0;
     condition = Condition.RECOVERING;
     closeSnapshot();

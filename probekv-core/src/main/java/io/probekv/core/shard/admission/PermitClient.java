@@ -1,10 +1,9 @@
 package io.probekv.core.shard.admission;
 
 import io.probekv.core.flow.CongestedKeys;
-import io.probekv.core.flow.FlowSettings;
 import io.probekv.core.flow.KeyPermitLimit;
-import io.probekv.core.flow.LargePermitLimit;
 import io.probekv.core.flow.PermitPool;
+import io.probekv.core.flow.RefusalCounters;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.LockTable;
@@ -15,12 +14,10 @@ import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.client.AttemptIdentity;
 import io.probekv.protocol.client.TxnRequest;
-import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.ShardMessage.PermitMessage;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -50,16 +47,9 @@ public final class PermitClient {
   static final int MAX_HOLDER_WAIT_MS = 2000;
 
   static final long RESEND_INTERVAL_MS = PermitPool.LEASE_MS * 3 / 10;
-  private static final int SHARDS_PER_POOL = 128;
 
   /** Bounds how long stalled transactions keep others out. */
   private static final long MAX_RENEWAL_MS = 5000;
-
-  /**
-   * After this many rounds of resends without a reply, which exceeds an election, the shard also
-   * uses its own pool.
-   */
-  private static final int MAX_UNANSWERED_ROUNDS = 7;
 
   /** Keeps the queues of a few stalled keys from lowering the limit for all. */
   private static final int MAX_CONFLICT_SAMPLE = 2;
@@ -67,83 +57,20 @@ public final class PermitClient {
   /** A shard on which few transactions start reports seldom, so its older handovers are dropped. */
   private static final int MAX_LONG_QUEUE_COUNT = 64;
 
-  /** A transaction that has, or waits for, a permit. */
-  private static final class Requester {
-    final TxnId txnId;
-    final long age;
-
-    /** Null for a direct request, which is never deferred. */
-    final ShardMessage.@Nullable Acquire call;
-
-    final long createdMs;
-    final Key key;
-    final int poolShardId;
-    final boolean isLarge;
-
-    /** The time of its deferral, then of its admission, and then of its lock's grant. */
-    long sinceMs;
-
-    /** Whether a round of renewals has seen that it holds {@link #key}. */
-    boolean hasLock;
-
-    int conflictSample = PermitMessage.NO_SAMPLE;
-
-    /** The server that got its latest request. */
-    int poolServerId;
-
-    Requester(ShardMessage.Acquire call, long createdMs, Key key, int poolShardId) {
-      this(call.txnId(), call.options().age(), call, createdMs, key, poolShardId);
-    }
-
-    Requester(
-        TxnId txnId,
-        long age,
-        ShardMessage.@Nullable Acquire call,
-        long createdMs,
-        Key key,
-        int poolShardId) {
-      this.txnId = txnId;
-      this.age = age;
-      this.call = call;
-      this.createdMs = createdMs;
-      this.key = key;
-      this.poolShardId = poolShardId;
-      sinceMs = createdMs;
-      isLarge = call != null && call.options().isLarge();
-    }
-
-    ShardMessage.Acquire getDeferredCall() {
-      return Objects.requireNonNull(call);
-    }
-
-    int takeConflictSample() {
-      int sample = conflictSample;
-      conflictSample = PermitMessage.NO_SAMPLE;
-      return sample;
-    }
-  }
-
   private final LeaderContext context;
   private final Loop loop;
-  private final FlowSettings settings;
   private final LockTable<?> table;
   private final CongestedKeys congestedKeys;
   private final Listener listener;
-  private final PermitPool ownPool;
-  private final PermitPool ownLargePool;
-  private final Map<TxnId, Requester> deferred = new LinkedHashMap<>();
-  private final Map<TxnId, Requester> admitted = new LinkedHashMap<>();
+  private final PoolLink link;
+  private final PoolStatus status;
+  private final Map<TxnId, PermitRequester> deferred = new LinkedHashMap<>();
+  private final Map<TxnId, PermitRequester> admitted = new LinkedHashMap<>();
 
   /** The transactions that were admitted without a permit. Each takes one once it has its lock. */
-  private final Map<TxnId, Requester> exempt = new LinkedHashMap<>();
+  private final Map<TxnId, PermitRequester> exempt = new LinkedHashMap<>();
 
-  private int unansweredRoundCount;
   private int longQueueCount;
-  private long poolFullUntilMs;
-  private long largeLimitedUntilMs = Long.MIN_VALUE;
-  private long backlogUntilMs = Long.MIN_VALUE;
-  private long longBacklogUntilMs = Long.MIN_VALUE;
-  private long overloadedUntilMs = Long.MIN_VALUE;
 
   /** No call presumes a free permit before {@code poolFullUntilMs}. */
   PermitClient(
@@ -154,30 +81,11 @@ public final class PermitClient {
       Listener listener) {
     this.context = context;
     this.loop = context.loop;
-    this.settings = context.environment.flow;
     this.table = table;
     this.congestedKeys = congestedKeys;
-    this.poolFullUntilMs = poolFullUntilMs;
     this.listener = listener;
-    this.ownPool =
-        new PermitPool(
-            settings,
-            new KeyPermitLimit(settings),
-            context.shardId,
-            (message, serverId) -> loop.send(serverId, message),
-            loop.getMonotonicMs());
-    // No large transaction presumes a permit, so the shards need no notices.
-    this.ownLargePool =
-        new PermitPool(
-            settings,
-            new LargePermitLimit(),
-            context.shardId,
-            (message, serverId) -> {
-              if (message instanceof PermitMessage.PermitReply) {
-                loop.send(serverId, message);
-              }
-            },
-            loop.getMonotonicMs());
+    link = new PoolLink(context);
+    status = new PoolStatus(loop, context.environment.flow, poolFullUntilMs);
   }
 
   /**
@@ -191,8 +99,9 @@ public final class PermitClient {
     }
     congestedKeys.recordFirstLocks(call.keys());
     // All calls of a reader may need a permit. They use one pool, so that none waits for a second.
-    int poolShardId = findPoolShardId(call.mode() == LockMode.SHARED ? 1 : getPoolCount());
-    Requester requester = new Requester(call, createdMs, key, poolShardId);
+    int poolShardId =
+        link.findPoolShardId(call.mode() == LockMode.SHARED ? 1 : link.getPoolCount());
+    PermitRequester requester = new PermitRequester(call, createdMs, key, poolShardId);
     if (mayPresumePermit && presumesFreePermit()) {
       takePermit(requester);
       return false;
@@ -218,13 +127,13 @@ public final class PermitClient {
     if (!admitted.containsKey(attempt.txnId()) && !deferred.containsKey(attempt.txnId())) {
       congestedKeys.recordFirstLocks(request.keys());
       takePermit(
-          new Requester(
+          new PermitRequester(
               attempt.txnId(),
               attempt.getAge(),
               null,
               loop.getMonotonicMs(),
               request.keys().get(0),
-              findPoolShardId(getPoolCount())));
+              link.findPoolShardId(link.getPoolCount())));
     }
   }
 
@@ -233,12 +142,13 @@ public final class PermitClient {
    * transactions conflict on this shard, and then from the cluster's pool for those.
    */
   boolean requestLargePermit(ShardMessage.Acquire call, long createdMs) {
-    if (loop.getMonotonicMs() >= largeLimitedUntilMs
+    if (!status.limitsLargeTransactions()
         || admitted.containsKey(call.txnId())
         || deferred.containsKey(call.txnId())) {
       return false;
     }
-    Requester requester = new Requester(call, createdMs, call.keys().get(0), findPoolShardId(1));
+    PermitRequester requester =
+        new PermitRequester(call, createdMs, call.keys().get(0), link.findPoolShardId(1));
     deferred.put(call.txnId(), requester);
     sendRequest(requester);
     return true;
@@ -248,42 +158,39 @@ public final class PermitClient {
    * Notes that the large {@code txnId} requests a key of another large reader, which is blocked.
    */
   void recordLargeConflict(TxnId txnId) {
-    largeLimitedUntilMs = loop.getMonotonicMs() + CongestedKeys.TTL_MS;
-    Requester requester = admitted.get(txnId);
+    status.recordLargeConflict();
+    PermitRequester requester = admitted.get(txnId);
     if (requester != null && requester.isLarge) {
       requester.conflictSample = 1;
     }
   }
 
-  /** Returns whether the pool has recently refused a request. */
-  boolean isOverloaded() {
-    return loop.getMonotonicMs() < overloadedUntilMs;
-  }
-
   /** Returns whether {@code key} is congested, and its pool has recently had a backlog. */
   public boolean hasBacklog(Key key) {
-    return loop.getMonotonicMs() < backlogUntilMs && congestedKeys.containsKey(key);
+    return status.hasBacklog() && congestedKeys.containsKey(key);
   }
 
   /** Takes each handover of {@code lock}. A stalled lock has none, and so lowers no limit. */
   public void recordHandover(Lock lock) {
     if (lock.getWaiterCount() >= MAX_QUEUE_LENGTH_WITH_PERMIT
         && congestedKeys.containsKey(lock.getKey())
-        && lock.listBlockedHolders(MAX_QUEUE_LENGTH_WITH_PERMIT).size()
+        && lock.listBlockedHolders(MAX_QUEUE_LENGTH_WITH_PERMIT).stream()
+                .filter(waiter -> waiter.getMode() != LockMode.ADD)
+                .count()
             == MAX_QUEUE_LENGTH_WITH_PERMIT) {
       longQueueCount = Math.min(MAX_LONG_QUEUE_COUNT, longQueueCount + 1);
     }
   }
 
   public boolean hasLongBacklog() {
-    return loop.getMonotonicMs() < longBacklogUntilMs;
+    return status.hasLongBacklog();
   }
 
   /**
    * Ends any deferral of {@code txnId}, which has other requests and so may be part of a deadlock.
    */
   public void admitWithoutPermit(TxnId txnId) {
-    Requester requester = deferred.get(txnId);
+    PermitRequester requester = deferred.get(txnId);
     if (requester != null) {
       exemptRequester(requester);
       listener.onCallAdmitted(requester.getDeferredCall());
@@ -292,7 +199,7 @@ public final class PermitClient {
 
   /** Returns whether this shard has a permit for {@code txnId}, and still renews it. */
   public boolean hasPermit(TxnId txnId) {
-    Requester requester = admitted.get(txnId);
+    PermitRequester requester = admitted.get(txnId);
     return requester != null && loop.getMonotonicMs() - requester.sinceMs < MAX_RENEWAL_MS;
   }
 
@@ -327,11 +234,11 @@ public final class PermitClient {
 
   public void handleMessage(int senderId, PermitMessage message) {
     if (message instanceof PermitMessage.RequestPermit request) {
-      getOwnPool(request.isLarge()).requestPermit(senderId, request, loop.getMonotonicMs());
+      link.serveRequest(senderId, request);
     } else if (message instanceof PermitMessage.ReleasePermit release) {
-      getOwnPool(release.isLarge()).releasePermit(release, loop.getMonotonicMs());
+      link.serveRelease(release);
     } else if (message instanceof PermitMessage.PoolFull notice) {
-      recordFullPool(notice.backlog());
+      status.recordFullPool(notice.backlog());
     } else {
       handleReply((PermitMessage.PermitReply) message);
     }
@@ -339,40 +246,45 @@ public final class PermitClient {
 
   /** A new leader's pool knows no request, and {@link #resendRequests} would delay them. */
   void resendToNewPoolLeader() {
-    Requester oldest = deferred.isEmpty() ? null : deferred.values().iterator().next();
+    PermitRequester oldest = deferred.isEmpty() ? null : deferred.values().iterator().next();
     if (oldest != null && oldest.poolServerId != context.getLeaderId(oldest.poolShardId)) {
       deferred.values().forEach(this::sendRequest);
     }
   }
 
-  void tickOwnPool(long nowMs) {
-    if (loop.getPeerMonitor().hasSilentPeers()) {
-      ownPool.removeRequestsFrom(loop.getPeerMonitor()::isSilent);
-    }
-    ownPool.tick(nowMs);
-    ownLargePool.tick(nowMs);
+  public void close() {
+    link.close();
+  }
+
+  PoolLink getLink() {
+    return link;
+  }
+
+  /** Returns whether the pool has recently refused a request. */
+  boolean isOverloaded() {
+    return status.isOverloaded();
   }
 
   /**
    * Repeats the unanswered requests and renews the permits, once per {@link #RESEND_INTERVAL_MS}.
    */
   void resendRequests(long nowMs) {
-    if (!deferred.isEmpty() && unansweredRoundCount < MAX_UNANSWERED_ROUNDS) {
-      unansweredRoundCount++;
+    if (!deferred.isEmpty()) {
+      link.recordResendRound();
     }
-    for (Requester requester : deferred.values()) {
+    for (PermitRequester requester : deferred.values()) {
       if (nowMs - requester.sinceMs >= RESEND_INTERVAL_MS) {
         sendRequest(requester);
       }
     }
     countLockHolders(nowMs);
-    for (Requester requester : admitted.values()) {
+    for (PermitRequester requester : admitted.values()) {
       long elapsedMs = nowMs - requester.sinceMs;
       // The pool of large transactions may have one permit, which an idle holder must not keep.
       if ((!requester.isLarge || table.findWaitingOwner(requester.txnId) != null)
           && nowMs - requester.createdMs >= RESEND_INTERVAL_MS
           && elapsedMs < MAX_RENEWAL_MS) {
-        sendToPool(createRequest(requester, true));
+        link.sendToPool(createRequest(requester, true));
       }
     }
   }
@@ -383,12 +295,12 @@ public final class PermitClient {
    * that is handed over quickly costs at most one permit in a round.
    */
   private void countLockHolders(long nowMs) {
-    for (Requester requester : exempt.values()) {
+    for (PermitRequester requester : exempt.values()) {
       if (holdsKey(requester) && !deferred.containsKey(requester.txnId)) {
         admitted.putIfAbsent(requester.txnId, requester);
       }
     }
-    for (Requester requester : admitted.values()) {
+    for (PermitRequester requester : admitted.values()) {
       exempt.remove(requester.txnId);
       if (!requester.hasLock && !requester.isLarge && holdsKey(requester)) {
         requester.hasLock = true;
@@ -397,28 +309,19 @@ public final class PermitClient {
     }
   }
 
-  private boolean holdsKey(Requester requester) {
+  private boolean holdsKey(PermitRequester requester) {
     LockOwner owner = listener.findOwner(requester.txnId);
     return owner != null && table.getHeldMode(owner, requester.key) != null;
   }
 
-  private void exemptRequester(Requester requester) {
+  private void exemptRequester(PermitRequester requester) {
     releasePermit(requester.txnId);
     if (!requester.isLarge) {
       exempt.put(requester.txnId, requester);
     }
   }
 
-  int getPoolCount() {
-    int shardCount = context.environment.router.getClusterMap().shards().size();
-    return Math.max(1, Integer.highestOneBit(shardCount / SHARDS_PER_POOL));
-  }
-
-  private PermitPool getOwnPool(boolean isLarge) {
-    return isLarge ? ownLargePool : ownPool;
-  }
-
-  private PermitMessage.RequestPermit createRequest(Requester requester, boolean isAdmitted) {
+  private PermitMessage.RequestPermit createRequest(PermitRequester requester, boolean isAdmitted) {
     int reportedCount = requester.isLarge ? 0 : longQueueCount;
     longQueueCount -= reportedCount;
     return new PermitMessage.RequestPermit(
@@ -436,32 +339,33 @@ public final class PermitClient {
   }
 
   private void handleReply(PermitMessage.PermitReply reply) {
-    if (reply.senderShardId() != context.shardId) {
-      unansweredRoundCount = 0;
-    }
-    Requester requester = deferred.get(reply.txnId());
+    link.recordReply(reply);
+    PermitRequester requester = deferred.get(reply.txnId());
     if (requester == null) {
       return;
     }
     if (reply.hasBacklog() && requester.isLarge) {
-      largeLimitedUntilMs = loop.getMonotonicMs() + CongestedKeys.TTL_MS;
+      status.recordLargeConflict();
     } else if (reply.hasBacklog()) {
-      recordFullPool(PermitMessage.Backlog.SHORT);
+      status.recordFullPool(PermitMessage.Backlog.SHORT);
       congestedKeys.recordBacklog(requester.key, loop.getMonotonicMs());
     }
     if (reply.status() == PermitMessage.Status.GRANTED && isQueueTooLong(requester)) {
+      context.environment.refusals.recordRefusal(RefusalCounters.Rule.LOCK_QUEUE);
       listener.onCallRefused(requester.getDeferredCall(), requester.key);
     } else if (reply.status() == PermitMessage.Status.GRANTED) {
       admitRequester(requester);
     } else if (reply.status() == PermitMessage.Status.REFUSED) {
-      overloadedUntilMs =
-          requester.isLarge ? overloadedUntilMs : loop.getMonotonicMs() + settings.maxBurstMs();
+      context.environment.refusals.recordRefusal(RefusalCounters.Rule.PERMIT);
+      if (!requester.isLarge) {
+        status.recordRefusal();
+      }
       listener.onCallRefused(requester.getDeferredCall(), requester.key);
     }
   }
 
   /** Returns whether a lock holder would exceed the longest wait that an overloaded pool allows. */
-  private boolean isQueueTooLong(Requester requester) {
+  private boolean isQueueTooLong(PermitRequester requester) {
     return isOverloaded()
         && !requester.isLarge
         && !requester.getDeferredCall().options().first()
@@ -471,28 +375,21 @@ public final class PermitClient {
   /** The local limit bounds a burst that arrives before the pool's notice. */
   private boolean presumesFreePermit() {
     return deferred.isEmpty()
-        && loop.getMonotonicMs() >= poolFullUntilMs
+        && !status.isFull()
         && admitted.size() < KeyPermitLimit.computeMinLimit(congestedKeys.getCountedKeyCount());
   }
 
-  private void recordFullPool(PermitMessage.Backlog backlog) {
-    long untilMs = loop.getMonotonicMs() + PermitPool.LEASE_MS;
-    poolFullUntilMs = Math.max(poolFullUntilMs, untilMs);
-    backlogUntilMs = backlog == PermitMessage.Backlog.NONE ? backlogUntilMs : untilMs;
-    longBacklogUntilMs = backlog == PermitMessage.Backlog.LONG ? untilMs : longBacklogUntilMs;
-  }
-
   /** Counts {@code requester} against the pool's limit without waiting for its reply. */
-  private void takePermit(Requester requester) {
+  private void takePermit(PermitRequester requester) {
     if (countSerialWaiters(requester) < MAX_QUEUE_LENGTH_WITH_PERMIT) {
       admitted.put(requester.txnId, requester);
-      sendToPool(createRequest(requester, true));
+      link.sendToPool(createRequest(requester, true));
     } else {
       exempt.put(requester.txnId, requester);
     }
   }
 
-  private void admitRequester(Requester requester) {
+  private void admitRequester(PermitRequester requester) {
     TxnId txnId = requester.txnId;
     deferred.remove(txnId);
     requester.sinceMs = loop.getMonotonicMs();
@@ -512,24 +409,19 @@ public final class PermitClient {
   }
 
   /** Returns the length of the requester's queue, or 0 for readers, which it grants together. */
-  private int countSerialWaiters(Requester requester) {
+  private int countSerialWaiters(PermitRequester requester) {
     Lock lock = table.findLock(requester.key);
     boolean isShared = requester.call != null && requester.call.mode() == LockMode.SHARED;
     return lock == null || isShared ? 0 : lock.getWaiterCount();
   }
 
-  private void sendRequest(Requester requester) {
+  private void sendRequest(PermitRequester requester) {
     PermitMessage.RequestPermit request = createRequest(requester, false);
     requester.poolServerId = context.getLeaderId(requester.poolShardId);
-    sendToPool(request);
-
-    if (unansweredRoundCount == MAX_UNANSWERED_ROUNDS && requester.poolShardId != context.shardId) {
-      getOwnPool(request.isLarge())
-          .requestPermit(loop.getServerId(), request, loop.getMonotonicMs());
-    }
+    link.sendRequest(request);
   }
 
-  private void sendRelease(@Nullable Requester requester) {
+  private void sendRelease(@Nullable PermitRequester requester) {
     if (requester != null) {
       PermitMessage.ReleasePermit release =
           new PermitMessage.ReleasePermit(
@@ -538,25 +430,7 @@ public final class PermitClient {
               requester.txnId,
               requester.takeConflictSample(),
               requester.isLarge);
-      sendToPool(release);
-      getOwnPool(release.isLarge()).releasePermit(release, loop.getMonotonicMs());
+      link.sendRelease(release);
     }
-  }
-
-  private void sendToPool(PermitMessage message) {
-    int leaderId = context.getLeaderId(message.shardId());
-    if (leaderId != 0) {
-      loop.send(leaderId, message);
-    }
-  }
-
-  /**
-   * Divides the slots into equal ranges, and returns the first shard of the range in which this
-   * shard ends.
-   */
-  private int findPoolShardId(int poolCount) {
-    ClusterMap map = context.environment.router.getClusterMap();
-    int rangeSlotCount = Key.SLOT_COUNT / poolCount;
-    return map.findShard((context.getEndSlot() - 1) / rangeSlotCount * rangeSlotCount).id();
   }
 }

@@ -1,6 +1,7 @@
 package io.probekv.core.shard.commit;
 
 import io.probekv.core.flow.Costs;
+import io.probekv.core.flow.RefusalCounters;
 import io.probekv.core.shard.admission.ContentionAdmission;
 import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.environment.ShardEnvironment;
@@ -273,10 +274,12 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
       return null;
     }
     Key overloadedKey = locks.getAdmission().findOverloadedKey(call);
-    return overloadedKey == null
-        ? null
-        : new Vote.Refused(
-            ErrorCode.OVERLOADED, ContentionAdmission.describeOverloadedKey(overloadedKey));
+    if (overloadedKey == null) {
+      return null;
+    }
+    context.environment.refusals.recordRefusal(RefusalCounters.Rule.LOCK_QUEUE);
+    return new Vote.Refused(
+        ErrorCode.OVERLOADED, ContentionAdmission.describeOverloadedKey(overloadedKey));
   }
 
   private @Nullable String findExcessCost(

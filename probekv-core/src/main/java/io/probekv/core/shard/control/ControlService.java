@@ -9,7 +9,6 @@ import io.probekv.core.shard.state.ControlState;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
 import io.probekv.protocol.ErrorCode;
-import io.probekv.protocol.Key;
 import io.probekv.protocol.RequestException;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.WriteCursor;
@@ -126,19 +125,18 @@ public final class ControlService implements LeaderComponent {
 
   private void replyIfDecided(Call call) {
     WriteMode mode = state.getControl().getMode();
-    if (!mode.isRestricted() || !hasUndecidedWriter(mode.prefix())) {
+    if (!mode.isRestricted() || !hasUndecidedWriter(mode)) {
       sendReply(call, createResult());
     }
   }
 
-  private boolean hasUndecidedWriter(Key prefix) {
+  private boolean hasUndecidedWriter(WriteMode mode) {
     return state.getTransactions().listPrepares().stream()
         .filter(prepare -> state.getTransactions().isUndecided(prepare.txnId()))
         .anyMatch(
             prepare ->
-                prepare.writes().stream().anyMatch(write -> write.key().hasPrefix(prefix))
-                    || prepare.replacements().stream()
-                        .anyMatch(add -> add.key().hasPrefix(prefix)));
+                prepare.writes().stream().anyMatch(write -> mode.coversKey(write.key()))
+                    || prepare.replacements().stream().anyMatch(add -> mode.coversKey(add.key())));
   }
 
   /** A load is logged as the commit of a transaction on this shard alone. */
@@ -157,7 +155,7 @@ public final class ControlService implements LeaderComponent {
     int count = 0;
     boolean hasTtl = false;
     while (cursor.next()) {
-      if (!cursor.hasPrefix(mode.prefix())) {
+      if (!mode.coversKey(cursor)) {
         throw new RequestException(
             ErrorCode.ERR, "key " + cursor.toKey() + " lacks the prefix " + mode.prefix());
       }
@@ -166,11 +164,41 @@ public final class ControlService implements LeaderComponent {
         hasTtl |= cursor.getTtlMs() != 0;
       }
     }
-    proposeLoad(load.writes().select(indexes, count, cursor), hasTtl, onApplied);
+    WriteList writes = load.writes().select(indexes, count, cursor);
+    if (!hasTtl) {
+      proposeLoad(writes, ShardCommand.Prepare.NO_SHARD_TIME, onApplied);
+      return;
+    }
+    long shardTime = context.expiry.readPrepareTime();
+    if (gate.getLoadStartTime() == ShardCommand.Prepare.NO_SHARD_TIME) {
+      gate.setLoadStartTime(shardTime);
+      context.log.appendCommand(new ShardCommand.SetLoadStartTime(shardTime), () -> {});
+    }
+    long elapsedMs = Math.max(0, shardTime - gate.getLoadStartTime()) / 1000;
+    proposeLoad(reduceTtls(writes, elapsedMs), shardTime, onApplied);
   }
 
-  private void proposeLoad(WriteList writes, boolean hasTtl, Runnable onApplied) {
-    long shardTime = hasTtl ? context.expiry.readPrepareTime() : ShardCommand.Prepare.NO_SHARD_TIME;
+  /** Subtracts {@code elapsedMs} from each TTL, and omits the puts that have none left. */
+  private static WriteList reduceTtls(WriteList writes, long elapsedMs) {
+    WriteList.Builder builder = new WriteList.Builder();
+    for (WriteCursor write = new WriteCursor().reset(writes); write.next(); ) {
+      long ttlMs = write.getTtlMs();
+      if (ttlMs == 0) {
+        builder.appendCopy(write);
+      } else if (ttlMs > elapsedMs) {
+        builder.appendPut(
+            write,
+            write.getKeyBuffer(),
+            write.getValueOffset(),
+            write.getValueLength(),
+            ttlMs - elapsedMs,
+            write.getValueKind());
+      }
+    }
+    return builder.build();
+  }
+
+  private void proposeLoad(WriteList writes, long shardTime, Runnable onApplied) {
     long timestamp = context.clock.nextTimestamp();
     gate.recordProposal(timestamp);
     context.log.appendCommand(

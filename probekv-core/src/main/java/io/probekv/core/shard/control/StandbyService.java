@@ -95,8 +95,12 @@ final class StandbyService {
     if (settings.goal() != StandbyControl.Goal.FOLLOW && !current.isPromoted()) {
       requirePromotable(current, settings.goal());
     }
-    String source = settings.source().isEmpty() ? current.settings().source() : settings.source();
-    return current.withSettings(new StandbyControl.Settings(source, settings.goal()));
+    String source = current.settings().source();
+    String requestedSource = settings.source().isEmpty() ? source : settings.source();
+    return current.withSettings(
+        current.plan() == null || requestedSource.equals(source)
+            ? new StandbyControl.Settings(requestedSource, settings.goal())
+            : new StandbyControl.Settings(source, settings.goal(), requestedSource));
   }
 
   private void requirePromotable(StandbyControl current, StandbyControl.Goal goal) {

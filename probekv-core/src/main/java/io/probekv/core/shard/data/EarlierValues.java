@@ -2,6 +2,7 @@ package io.probekv.core.shard.data;
 
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreView;
+import io.probekv.core.storage.StoredValues;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -26,6 +27,11 @@ interface EarlierValues {
    */
   Window readWindow(StoreView view, KeyRange range, boolean isReverse, int keyCount);
 
+  /** Returns whether the snapshot has {@code stamped}, which is a key's earlier or only value. */
+  default boolean hasValue(byte @Nullable [] stamped) {
+    return true;
+  }
+
   /** Values that were taken from the undo log. */
   record InMemory(NavigableMap<byte[], byte[]> values) implements EarlierValues {
     @Override
@@ -39,8 +45,16 @@ interface EarlierValues {
     }
   }
 
-  /** Values that the store has in several {@code layers}, of which the first with a key counts. */
-  record Layered(List<EarlierValues> layers) implements EarlierValues {
+  /**
+   * Values that the store has in several {@code layers}, of which the first with a key counts. A
+   * stamp orders a write only against a kept layer, such as the one at {@code timestamp}.
+   */
+  record Layered(List<EarlierValues> layers, long timestamp) implements EarlierValues {
+    @Override
+    public boolean hasValue(byte @Nullable [] stamped) {
+      return StoredValues.getStamp(stamped) < timestamp;
+    }
+
     @Override
     public byte @Nullable [] findValue(StoreView view, byte[] storeKey) {
       for (EarlierValues layer : layers) {

@@ -69,7 +69,7 @@ final class Evictor {
     return limitBytes - limitBytes / MIN_UNDO_DIVISOR;
   }
 
-  boolean isOverfull() {
+  boolean isOverLimit() {
     long minPosition = rings.journal.getTail() - getMaxJournalBytes();
     return knownEvictionLimit < minPosition && computeEvictionLimit() < minPosition;
   }

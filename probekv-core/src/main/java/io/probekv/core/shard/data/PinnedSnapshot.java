@@ -41,11 +41,9 @@ public final class PinnedSnapshot {
 
   private final StoreView view;
   private final EarlierValues earlierValues;
-  private final long timestamp;
   private final ExpiryCutoff cutoff;
 
-  PinnedSnapshot(StoreView view, EarlierValues earlierValues, long timestamp, ExpiryCutoff cutoff) {
-    this.timestamp = timestamp;
+  PinnedSnapshot(StoreView view, EarlierValues earlierValues, ExpiryCutoff cutoff) {
     this.view = view;
     this.earlierValues = earlierValues;
     this.cutoff = cutoff;
@@ -89,8 +87,7 @@ public final class PinnedSnapshot {
   }
 
   private @Nullable ScanEntry createEntry(Key key, byte @Nullable [] stamped) {
-    byte[] stored =
-        StoredValues.getStamp(stamped) < timestamp ? StoredValues.removeStamp(stamped) : null;
+    byte[] stored = earlierValues.hasValue(stamped) ? StoredValues.removeStamp(stamped) : null;
     byte[] value = StoredValues.decodeValue(cutoff.filterExpired(key, stored));
     return value == null
         ? null

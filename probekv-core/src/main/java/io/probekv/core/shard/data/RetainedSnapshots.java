@@ -7,24 +7,33 @@ import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import io.probekv.core.storage.StoreWriter;
+import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.Since;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica's {@link RetainedSnapshot}s. The checkpoint that first changes one of their keys also
- * stores its earlier value, so the store alone has the snapshot, through restarts and moves.
+ * One replica's {@link RetainedSnapshot}s, and their private values. Until a snapshot has a layer,
+ * the checkpoint that first changes one of its keys also stores the earlier value here. So the
+ * store alone has the snapshot, through restarts and moves.
  */
 public final class RetainedSnapshots {
-  /** Each snapshot costs a store lookup for each of its keys that a checkpoint writes. */
+  /**
+   * Each snapshot without a layer costs a store lookup for each of its keys that a checkpoint
+   * writes.
+   */
   public static final int MAX_COUNT = 16;
 
   /** Includes the snapshots whose scans may have ended. */
@@ -36,9 +45,30 @@ public final class RetainedSnapshots {
   /** Bounds how long a split occupies the store's writer with one snapshot. */
   private static final long MAX_FORKED_BYTES = 128 << 20;
 
+  /**
+   * A layer costs a range deletion and stamps, which a scan that sees fewer writes avoids. The
+   * count is divided among the open scans, so that their private values do not grow with their
+   * number.
+   */
+  public static final int MIN_LAYER_WRITE_COUNT = 1024;
+
   private static final Codec<Metadata> CODEC = Codec.of(Metadata.class);
 
-  private record Metadata(List<RetainedSnapshot> snapshots, long[] storedBytes) {}
+  /** {@code layeredIds} are those of the snapshots that have a layer. */
+  private record Metadata(
+      List<RetainedSnapshot> snapshots,
+      long[] storedBytes,
+      @Since(ClusterVersions.THIRD) List<Long> layeredIds) {
+    static Metadata fromEntries(List<Entry> entries) {
+      return new Metadata(
+          entries.stream().map(entry -> entry.snapshot).toList(),
+          entries.stream().mapToLong(entry -> entry.storedBytes.get()).toArray(),
+          entries.stream()
+              .filter(entry -> entry.hasLayer)
+              .map(entry -> entry.snapshot.id())
+              .toList());
+    }
+  }
 
   /**
    * An earlier value that awaits a checkpoint.
@@ -54,6 +84,12 @@ public final class RetainedSnapshots {
 
     /** The store's writer adds to it. */
     final AtomicLong storedBytes = new AtomicLong();
+
+    /** Whether the layer at its timestamp has the values that further writes replace. */
+    boolean hasLayer;
+
+    /** The writes to its slots since it last asked for a layer. It is not stored. */
+    int writeCount;
 
     /** At most the time since the last logged renewal. It is not stored. */
     long leaseAgeMs;
@@ -73,6 +109,9 @@ public final class RetainedSnapshots {
   private final List<KeyRange> droppedRanges = new ArrayList<>();
   private boolean hasStoredMetadata;
 
+  /** False only if every entry has a layer. */
+  private boolean recordsWrites = true;
+
   /** Opens the snapshots in the metadata directory {@code directory} of a shard. */
   public RetainedSnapshots(Store store, int shardId, String directory) {
     this.store = store;
@@ -85,6 +124,7 @@ public final class RetainedSnapshots {
       for (RetainedSnapshot snapshot : metadata.snapshots()) {
         Entry entry = new Entry(snapshot);
         entry.storedBytes.set(metadata.storedBytes()[entries.size()]);
+        entry.hasLayer = metadata.layeredIds().contains(snapshot.id());
         entries.add(entry);
       }
     }
@@ -129,24 +169,26 @@ public final class RetainedSnapshots {
                     && entry.snapshot.canServe(timestamp, firstSlot, endSlot));
   }
 
-  /**
-   * Pins {@code snapshot}, which must have been complete before the last written checkpoint.
-   * Returns null if it has been dropped.
-   */
-  public @Nullable PinnedSnapshot pinSnapshot(RetainedSnapshot snapshot) {
-    return findEntry(snapshot.id()) == null
-        ? null
-        : new PinnedSnapshot(
-            store.openView(),
-            getValues(shardId, snapshot),
-            snapshot.timestamp(),
-            Objects.requireNonNull(snapshot.cutoff()));
+  /** Returns null if {@code snapshot} has been dropped. */
+  @Nullable EarlierValues findPrivateValues(RetainedSnapshot snapshot) {
+    return findEntry(snapshot.id()) == null ? null : getValues(shardId, snapshot);
+  }
+
+  boolean hasLayer(RetainedSnapshot snapshot) {
+    return Objects.requireNonNull(findEntry(snapshot.id())).hasLayer;
+  }
+
+  /** Returns whether any snapshot reads the layer at {@code timestamp} as its own. */
+  boolean usesLayer(long timestamp) {
+    return entries.stream()
+        .anyMatch(entry -> entry.hasLayer && entry.snapshot.timestamp() == timestamp);
   }
 
   /** Keeps the values that are replaced from now on. */
   public void startSnapshot(RetainedSnapshot snapshot) {
     if (entries.size() < MAX_TOTAL_COUNT * MAX_RANGE_COUNT) {
       entries.add(new Entry(snapshot));
+      recordsWrites = true;
     }
   }
 
@@ -200,7 +242,7 @@ public final class RetainedSnapshots {
   }
 
   /** Drops the oldest snapshot if all exceed {@code maxBytes}, and returns whether it did. */
-  public boolean trimSnapshots(long maxBytes) {
+  boolean trimSnapshots(long maxBytes) {
     if (entries.isEmpty()
         || entries.stream().mapToLong(entry -> entry.storedBytes.get()).sum() <= maxBytes) {
       return false;
@@ -209,23 +251,48 @@ public final class RetainedSnapshots {
     return true;
   }
 
-  /** Precedes a write of {@code key}. {@code newest} may be null if the store has its value. */
-  void recordWrite(Key key, @Nullable TableEntry newest) {
+  /** Drops the oldest snapshot that has a layer, and returns whether there was one. */
+  boolean tryDropLayeredSnapshot() {
+    Optional<Entry> oldest = entries.stream().filter(entry -> entry.hasLayer).findFirst();
+    oldest.ifPresent(entry -> dropSnapshot(entry.snapshot.id()));
+    return oldest.isPresent();
+  }
+
+  /** Returns false if {@link #recordWrite} would have no effect. */
+  boolean recordsWrites() {
+    return recordsWrites;
+  }
+
+  /**
+   * Precedes a write of {@code key}. {@code newest} may be null if the store has its value.
+   *
+   * @param tryAddLayer returns whether the layer at a timestamp has what all later writes replace
+   */
+  void recordWrite(Key key, @Nullable TableEntry newest, LongPredicate tryAddLayer) {
     PendingValue value = null;
+    recordsWrites = false;
     for (Entry entry : entries) {
-      if (entry.snapshot.hasSlot(key.getSlot()) && !entry.pendingValues.containsKey(key)) {
-        if (value == null) {
-          value = new PendingValue(newest == null ? null : encodeValue(newest.copyStored()), false);
+      if (!entry.hasLayer && entry.snapshot.hasSlot(key.getSlot())) {
+        if (!entry.pendingValues.containsKey(key)) {
+          if (value == null) {
+            value =
+                new PendingValue(newest == null ? null : encodeValue(newest.copyStored()), false);
+          }
+          entry.pendingValues.put(key, value);
         }
-        entry.pendingValues.put(key, value);
+        if (++entry.writeCount * entries.size() >= MIN_LAYER_WRITE_COUNT) {
+          entry.writeCount = 0;
+          entry.hasLayer = tryAddLayer.test(entry.snapshot.timestamp());
+        }
       }
+      recordsWrites |= !entry.hasLayer;
     }
   }
 
   /** Returns the changes since the last checkpoint, for the same batch as the changed keys. */
   StoreBatch takeCheckpoint() {
     List<StoreBatch> batches = new ArrayList<>();
-    droppedRanges.forEach(range -> batches.add(writer -> deleteValues(writer, range)));
+    droppedRanges.forEach(range -> batches.add(writer -> store.deleteIfPresent(writer, range)));
     droppedRanges.clear();
     for (Entry entry : entries) {
       Map<Key, PendingValue> pendingValues = entry.pendingValues;
@@ -237,10 +304,7 @@ public final class RetainedSnapshots {
                   writePendingValues(writer, shardId, snapshot, pendingValues)));
     }
     if (hasStoredMetadata || !entries.isEmpty()) {
-      Metadata metadata =
-          new Metadata(
-              listSnapshots(),
-              entries.stream().mapToLong(entry -> entry.storedBytes.get()).toArray());
+      Metadata metadata = Metadata.fromEntries(entries);
       batches.add(writer -> writeMetadata(writer, shardId, metadata));
     }
     hasStoredMetadata = !entries.isEmpty();
@@ -257,6 +321,7 @@ public final class RetainedSnapshots {
       if (entry.snapshot.endSlot() > splitSlot && entry.snapshot.cutoff() != null) {
         Entry fork = new Entry(entry.snapshot.limitSlots(splitSlot, Key.SLOT_COUNT));
         fork.pendingValues.putAll(entry.pendingValues);
+        fork.hasLayer = entry.hasLayer;
         forks.add(fork);
       }
       entry.snapshot = entry.snapshot.limitSlots(0, splitSlot);
@@ -265,20 +330,19 @@ public final class RetainedSnapshots {
       }
     }
     return writer -> {
-      List<RetainedSnapshot> snapshots = new ArrayList<>();
-      long[] storedBytes = new long[forks.size()];
+      List<Entry> keptForks = new ArrayList<>();
       for (Entry fork : forks) {
         long copiedBytes = copyStoredValues(writer, childShardId, fork.snapshot);
         if (copiedBytes > MAX_FORKED_BYTES) {
           writer.deleteRange(getRange(childShardId, fork.snapshot));
         } else {
-          storedBytes[snapshots.size()] =
+          fork.storedBytes.set(
               copiedBytes
-                  + writePendingValues(writer, childShardId, fork.snapshot, fork.pendingValues);
-          snapshots.add(fork.snapshot);
+                  + writePendingValues(writer, childShardId, fork.snapshot, fork.pendingValues));
+          keptForks.add(fork);
         }
       }
-      writeMetadata(writer, childShardId, new Metadata(snapshots, storedBytes));
+      writeMetadata(writer, childShardId, Metadata.fromEntries(keptForks));
     };
   }
 
@@ -326,22 +390,6 @@ public final class RetainedSnapshots {
     return writtenBytes;
   }
 
-  /** Runs on the store's writer. Most snapshots have no values, and need no range tombstone. */
-  private void deleteValues(StoreWriter writer, KeyRange range) {
-    boolean[] hasValues = {false};
-    try (StoreView view = store.openView()) {
-      view.scan(
-          range,
-          (key, value) -> {
-            hasValues[0] = true;
-            return false;
-          });
-    }
-    if (hasValues[0]) {
-      writer.deleteRange(range);
-    }
-  }
-
   private void writeMetadata(StoreWriter writer, int targetShardId, Metadata metadata) {
     if (metadata.snapshots().isEmpty()) {
       writer.delete(encodeMetadataKey(targetShardId));
@@ -351,7 +399,7 @@ public final class RetainedSnapshots {
   }
 
   private static byte[] encodeValue(byte @Nullable [] stored) {
-    return stored == null ? EarlierValues.ABSENT : stored;
+    return Objects.requireNonNullElse(StoredValues.removeStamp(stored), EarlierValues.ABSENT);
   }
 
   private @Nullable Entry findEntry(long id) {

@@ -20,15 +20,8 @@ import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.stripe.EpochSums;
 import io.probekv.protocol.stripe.StripeValue;
 import io.probekv.protocol.stripe.StripedCounter;
-import io.probekv.protocol.stripe.StripedKey;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,19 +42,6 @@ public final class ShardData {
   /** The share of {@link #MAX_DIRTY_BYTES}, and of the cache, that bulk writes may fill. */
   private static final double MAX_BULK_SHARE = 0.5;
 
-  /**
-   * Bounds the log record that completes a retained snapshot, and so the changes tracked for it.
-   */
-  public static final int MAX_EARLIER_BYTES = 4 << 20;
-
-  /** Examining this many undo records takes about a millisecond. */
-  private static final int MAX_CHEAP_RECORD_COUNT = 90_000;
-
-  /**
-   * Retained snapshots take larger values from the store: one commit can replace the whole cache.
-   */
-  private static final int MAX_COPIED_ENTRY_BYTES = 256;
-
   private final KeyLoader loader;
   private final ValueTable cache;
   private final UndoLog undoLog;
@@ -69,9 +49,9 @@ public final class ShardData {
   private final Store store;
   private final StripeIndex stripeIndex = new StripeIndex();
   private final ExpiryHistory expiryHistory;
-  private final RetainedSnapshots retainedSnapshots;
+  private final ReplacedValues replacedValues;
   private final SnapshotLayers layers;
-  private final List<SnapshotChanges> trackedChanges = new ArrayList<>();
+  private final RecentChanges recentChanges;
 
   /** Entries before this journal position belong to an earlier replica of the same slots. */
   private final long firstValidPosition;
@@ -91,10 +71,9 @@ public final class ShardData {
       Store store,
       long openTimestamp,
       ExpiryCutoff cutoff,
-      RetainedSnapshots retainedSnapshots,
-      SnapshotLayers layers) {
-    this.layers = layers;
-    this.retainedSnapshots = retainedSnapshots;
+      ReplacedValues replacedValues) {
+    this.layers = replacedValues.getLayers();
+    this.replacedValues = replacedValues;
     this.expiryHistory = new ExpiryHistory(cutoff);
     this.loader = loader;
     this.cache = loader.getCache();
@@ -102,6 +81,7 @@ public final class ShardData {
     this.store = store;
     this.openTimestamp = openTimestamp;
     this.firstValidPosition = cache.markGenerationStart();
+    recentChanges = new RecentChanges(this, cache);
     cache.addEvictionLimit(evictionLimit);
   }
 
@@ -109,8 +89,16 @@ public final class ShardData {
     return expiryHistory;
   }
 
+  public RecentChanges getRecentChanges() {
+    return recentChanges;
+  }
+
+  public ReplacedValues getReplacedValues() {
+    return replacedValues;
+  }
+
   public RetainedSnapshots getRetainedSnapshots() {
-    return retainedSnapshots;
+    return replacedValues.getRetainedSnapshots();
   }
 
   public SnapshotLayers getLayers() {
@@ -164,7 +152,7 @@ public final class ShardData {
     if (store.mayContain(StoreKeys.encodeDataKey(key)) || cache.isFull()) {
       return false;
     }
-    cache.loadValue(key, cache.getNewValue().setStored(null));
+    cache.loadValue(key, null);
     return true;
   }
 
@@ -199,7 +187,7 @@ public final class ShardData {
   /** Caches what the store has for {@code key}, unless it is cached. */
   void cacheValue(Key key, byte @Nullable [] stored) {
     if (!isCached(key)) {
-      cache.loadValue(key, cache.getNewValue().setStored(StoredValues.removeStamp(stored)));
+      cache.loadValue(key, stored);
     }
   }
 
@@ -374,7 +362,7 @@ public final class ShardData {
   public StoreBatch takeCheckpoint() {
     firstCheckpointPosition = getFirstUnwrittenPosition();
     StoreBatch changes = cache.takeBatch(dirty);
-    StoreBatch earlierValues = retainedSnapshots.takeCheckpoint();
+    StoreBatch earlierValues = getRetainedSnapshots().takeCheckpoint();
     return writer -> {
       earlierValues.writeTo(writer);
       changes.writeTo(writer);
@@ -386,129 +374,13 @@ public final class ShardData {
     loader.resumeReads();
   }
 
-  /**
-   * Pins the slots from {@code firstSlot} up to {@code endSlot} at {@code timestamp}. The store
-   * must already show every commit at or before it.
-   */
-  public PinnedSnapshot pinSnapshot(long timestamp, int firstSlot, int endSlot)
-      throws SnapshotTooOldException {
-    return pinSnapshot(readChanges(timestamp, firstSlot, endSlot));
-  }
-
-  /** Likewise, with {@code changes} that were read in this turn. */
-  public PinnedSnapshot pinSnapshot(SnapshotChanges changes) {
-    NavigableMap<byte[], byte[]> earlierValues = new TreeMap<>(Arrays::compareUnsigned);
-    changes
-        .getValues()
-        .forEach(
-            (key, stored) ->
-                earlierValues.put(
-                    StoreKeys.encodeDataKey(key), stored == null ? EarlierValues.ABSENT : stored));
-    return new PinnedSnapshot(
-        store.openView(),
-        new EarlierValues.InMemory(earlierValues),
-        changes.getTimestamp(),
-        changes.getCutoff());
-  }
-
   /** Pins a named snapshot. The store must already show every commit at or before it. */
   public PinnedSnapshot pinLayer(Layer layer) {
-    List<EarlierValues> layerValues = new ArrayList<>();
-    for (int partition : layers.listPartitions(layer.timestamp())) {
-      layerValues.add(new EarlierValues.Stored(new byte[0], partition));
-    }
-    return new PinnedSnapshot(
-        store.openView(),
-        new EarlierValues.Layered(layerValues),
-        layer.timestamp(),
-        Objects.requireNonNullElse(layer.cutoff(), expiryHistory.getLatest()));
-  }
-
-  /** Returns whether finding the keys that changed after {@code timestamp} is expensive. */
-  public boolean hasManyVersionsAfter(long timestamp) {
-    return undoLog.countExaminedRecords(timestamp) > MAX_CHEAP_RECORD_COUNT;
-  }
-
-  /** Returns about the heap that {@link #readChanges} needs, without copying anything. */
-  public long estimateEarlierBytes(long timestamp, int firstSlot, int endSlot)
-      throws SnapshotTooOldException {
-    requireHistory(timestamp);
-    long[] sizeBytes = {0};
-    undoLog.forEachChangeAfter(
-        timestamp,
-        firstSlot,
-        endSlot,
-        (keyHash, slot, changeBytes) ->
-            sizeBytes[0] += SnapshotChanges.VALUE_OVERHEAD_BYTES + changeBytes);
-    return sizeBytes[0];
-  }
-
-  /** Returns what has changed in a range of slots after {@code timestamp}. */
-  public SnapshotChanges readChanges(long timestamp, int firstSlot, int endSlot)
-      throws SnapshotTooOldException {
-    SnapshotChanges changes =
-        new SnapshotChanges(
-            firstSlot,
-            endSlot,
-            timestamp,
-            expiryHistory.getCutoffAt(timestamp),
-            listStripedKeys(timestamp, firstSlot, endSlot));
-    for (Key key : listChangedKeys(timestamp, firstSlot, endSlot)) {
-      changes.addValue(key, readAt(key, timestamp));
-    }
-    return changes;
-  }
-
-  /**
-   * Adds the values that later writes replace to {@code changes}, up to {@link #MAX_EARLIER_BYTES}.
-   * Returns false if it is already larger. Every commit at or before its timestamp must be applied.
-   */
-  public boolean trackChanges(SnapshotChanges changes) {
-    return changes.getSizeBytes() <= MAX_EARLIER_BYTES && trackedChanges.add(changes);
-  }
-
-  /** Returns false if {@code changes} has missed a write. */
-  public boolean stopTracking(SnapshotChanges changes) {
-    return trackedChanges.remove(changes);
+    return replacedValues.pinLayer(layer, expiryHistory.getLatest());
   }
 
   public StripeIndex getStripeIndex() {
     return stripeIndex;
-  }
-
-  /** Lists at least the stripes that the keys in a range of slots had at {@code timestamp}. */
-  public List<StripedKey> listStripedKeys(long timestamp, int firstSlot, int endSlot)
-      throws SnapshotTooOldException {
-    requireHistory(timestamp);
-    List<StripedKey> keys = new ArrayList<>(stripeIndex.listKeys(firstSlot, endSlot));
-    if (stripeIndex.hasMergeAfter(timestamp)) {
-      for (Key key : listChangedKeys(timestamp, firstSlot, endSlot)) {
-        int stripeCount = StoredCounters.getStripeCount(readAt(key, timestamp));
-        if (stripeCount > 0) {
-          keys.add(new StripedKey(key, stripeCount));
-        }
-      }
-    }
-    return keys;
-  }
-
-  private Set<Key> listChangedKeys(long timestamp, int firstSlot, int endSlot) {
-    Set<Key> changedKeys = new LinkedHashSet<>();
-    undoLog.forEachChangeAfter(
-        timestamp,
-        firstSlot,
-        endSlot,
-        (keyHash, slot, changeBytes) ->
-            cache.forEachEntryWithHash(
-                keyHash,
-                entry -> {
-                  if (isValid(entry)
-                      && entry.getSlot() == slot
-                      && entry.getMaxTimestamp() > timestamp) {
-                    changedKeys.add(entry.copyKey());
-                  }
-                }));
-    return changedKeys;
   }
 
   public void close() {
@@ -535,13 +407,13 @@ public final class ShardData {
     return timestamp >= openTimestamp && timestamp >= undoLog.getHorizon();
   }
 
-  private void requireHistory(long timestamp) throws SnapshotTooOldException {
+  void requireHistory(long timestamp) throws SnapshotTooOldException {
     if (!hasHistory(timestamp)) {
       throw new SnapshotTooOldException(timestamp);
     }
   }
 
-  private boolean isValid(TableEntry entry) {
+  boolean isValid(TableEntry entry) {
     return entry.getJournalPosition() >= firstValidPosition;
   }
 
@@ -555,7 +427,7 @@ public final class ShardData {
     if (entry != null) {
       return entry;
     }
-    return cache.loadValue(key, cache.getNewValue().setStored(readUncached(key)));
+    return cache.loadValue(key, readUncached(key));
   }
 
   private TableEntry readEntry(KeyView key) {
@@ -593,56 +465,14 @@ public final class ShardData {
       @Nullable TableEntry entry,
       long commitTimestamp,
       KeyChanges.@Nullable Addition lateAddition) {
-    if (!trackedChanges.isEmpty()) {
-      trackWrite(key, entry);
-    }
-    if (layers.isRecording()) {
-      recordChange(key, entry, commitTimestamp, lateAddition);
-    }
+    recentChanges.trackWrite(key, entry);
     maxCommitTimestamp = Math.max(maxCommitTimestamp, commitTimestamp);
-    if (!retainedSnapshots.isEmpty()) {
-      boolean copiesValue =
-          entry != null
-              && (dirty.contains(entry) || entry.getSizeBytes() <= MAX_COPIED_ENTRY_BYTES);
-      retainedSnapshots.recordWrite(key.toKey(), copiesValue ? entry : null);
-      dirty.addBytes(entry == null ? 0 : entry.getSizeBytes());
-    }
+    replacedValues.recordWrite(key, entry, dirty, commitTimestamp, lateAddition);
   }
 
-  private void recordChange(
-      KeyView key,
-      @Nullable TableEntry entry,
-      long commitTimestamp,
-      KeyChanges.@Nullable Addition lateAddition) {
-    long previousTimestamp = entry == null ? 0 : entry.getMaxTimestamp();
-    boolean isNewKey = entry != null && entry.isMissing() && !dirty.contains(entry);
-    KeyChanges changes = layers.findChanges(commitTimestamp, previousTimestamp, isNewKey);
-    if (changes != null) {
-      byte[] replaced =
-          entry != null && dirty.contains(entry)
-              ? Objects.requireNonNullElse(entry.copyStored(), KeyChanges.MISSING)
-              : null;
-      changes.addChange(key.toKey(), commitTimestamp, previousTimestamp, replaced, lateAddition);
-      dirty.addBytes(key.getKeyLength() + (replaced == null ? 0 : replaced.length));
-    }
-  }
-
-  private void trackWrite(KeyView key, @Nullable TableEntry entry) {
-    for (int i = trackedChanges.size() - 1; i >= 0; i--) {
-      SnapshotChanges changes = trackedChanges.get(i);
-      if (changes.needsValue(key)) {
-        changes.addValue(key.toKey(), entry != null ? entry.copyStored() : readUncached(key));
-        if (changes.getSizeBytes() > MAX_EARLIER_BYTES) {
-          trackedChanges.remove(i);
-        }
-      }
-    }
-  }
-
-  private byte @Nullable [] readUncached(KeyView key) {
+  /** Returns the value with its stamp. */
+  byte @Nullable [] readUncached(KeyView key) {
     byte[] storeKey = StoreKeys.encodeDataKey(key);
-    return store.mayContain(storeKey)
-        ? StoredValues.removeStamp(loader.readBlocking(store, storeKey))
-        : null;
+    return store.mayContain(storeKey) ? loader.readBlocking(store, storeKey) : null;
   }
 }

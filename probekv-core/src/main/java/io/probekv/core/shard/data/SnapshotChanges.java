@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What separates a range of slots from its state at one timestamp. It is taken from the undo log,
- * and outlasts that while {@link ShardData#trackChanges} keeps it current.
+ * and outlasts that while {@link RecentChanges#trackChanges} keeps it current.
  */
 public final class SnapshotChanges {
   /** The objects that hold one earlier value. */
@@ -43,10 +43,6 @@ public final class SnapshotChanges {
     return timestamp == snapshotTimestamp
         && firstSlot == snapshotFirstSlot
         && endSlot == snapshotEndSlot;
-  }
-
-  long getTimestamp() {
-    return timestamp;
   }
 
   /** Returns the cutoff in force at the timestamp. */

@@ -82,8 +82,8 @@ final class TableEntry implements ValueView {
   }
 
   /**
-   * Returns the largest commit timestamp that the value includes, or 0 if it was read from the
-   * store. Adds apply out of timestamp order.
+   * Returns the largest commit timestamp that the value includes, or its negated stamp if it was
+   * read from the store. Adds apply out of timestamp order.
    */
   long getMaxTimestamp() {
     return Bytes.getLong(bytes, offset + MAX_TIMESTAMP);

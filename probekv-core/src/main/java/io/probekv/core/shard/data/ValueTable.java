@@ -2,6 +2,7 @@ package io.probekv.core.shard.data;
 
 import io.probekv.core.collection.HashIndex;
 import io.probekv.core.storage.StoreBatch;
+import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.KeyView;
 import java.util.function.Consumer;
@@ -105,7 +106,7 @@ public final class ValueTable {
 
   /** Returns whether changes that the store lacks keep the table above its capacity. */
   boolean isFull() {
-    return evictor.isOverfull();
+    return evictor.isOverLimit();
   }
 
   /** Returns a journal position that is not above that of any future write. */
@@ -180,7 +181,8 @@ public final class ValueTable {
   }
 
   /** Caches what the store has for {@code key}, which has no valid entry, and returns its entry. */
-  TableEntry loadValue(KeyView key, NewValue value) {
+  TableEntry loadValue(KeyView key, byte @Nullable [] stamped) {
+    NewValue value = newValue.setStored(StoredValues.removeStamp(stamped));
     evictor.makeRoom();
     if (findEntry(key) != null) {
       retireEntry();
@@ -188,6 +190,7 @@ public final class ValueTable {
     int credit = value.isMissing() ? 0 : getReuseCredit(value.getFieldBytes());
     appendEntry(key, value);
     entry.setCredit(credit);
+    entry.setHistory(-StoredValues.getStamp(stamped), 0);
     return entry;
   }
 

@@ -3,6 +3,7 @@ package io.probekv.core.shard.environment;
 import io.probekv.core.deadlock.PairLimit;
 import io.probekv.core.feed.FeedReadQueue;
 import io.probekv.core.flow.FlowSettings;
+import io.probekv.core.flow.RefusalCounters;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.runtime.ShardRouter;
@@ -42,6 +43,7 @@ public final class ShardEnvironment {
   public final PairLimit pairLimit = new PairLimit();
   public final FeedReadQueue feedReads = new FeedReadQueue();
   public final FeedMetrics feedMetrics;
+  public final RefusalCounters refusals;
   public final PendingReads pendingReads;
 
   /**
@@ -72,6 +74,7 @@ public final class ShardEnvironment {
     this.clockHistory = new ClockHistory(loop, clock);
     this.keyLoader = keyLoader;
     this.feedMetrics = new FeedMetrics(loop);
+    this.refusals = new RefusalCounters(loop.getMeters());
     this.delayedProposals = new DelayedProposals(loop);
     this.pendingReads = new PendingReads(loop.getMemory(), loop.getLoopCount());
   }

@@ -2,9 +2,9 @@ package io.probekv.core.shard.leader;
 
 import io.probekv.core.shard.environment.ShardEnvironment;
 import io.probekv.core.shard.state.ControlState;
+import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.FailureReason;
-import io.probekv.protocol.Key;
 import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.control.WriteMode;
 import io.probekv.protocol.peer.ShardMessage;
@@ -40,11 +40,15 @@ public final class WriteGate {
 
   private boolean isRestricted;
 
+  /** The {@link ControlState#getLoadStartTime} after the last proposed command. */
+  private long loadStartTime;
+
   WriteGate(ShardEnvironment environment, ControlState control) {
     this.environment = environment;
     this.control = control;
     mode = control.getMode();
     isRestricted = mode.isRestricted();
+    loadStartTime = control.getLoadStartTime();
   }
 
   public WriteMode getMode() {
@@ -55,6 +59,15 @@ public final class WriteGate {
   public void setMode(WriteMode proposed) {
     mode = proposed;
     isRestricted = mode.isRestricted();
+    loadStartTime = isRestricted ? loadStartTime : ShardCommand.Prepare.NO_SHARD_TIME;
+  }
+
+  public long getLoadStartTime() {
+    return loadStartTime;
+  }
+
+  public void setLoadStartTime(long proposedShardTime) {
+    loadStartTime = proposedShardTime;
   }
 
   /**
@@ -70,20 +83,19 @@ public final class WriteGate {
   }
 
   private boolean hasRestrictedKey(ShardMessage.LockingCall call) {
-    Key prefix = mode.prefix();
-    if (prefix.getKeyLength() == 0) {
+    if (mode.prefix().getKeyLength() == 0) {
       return true;
     }
     if (call instanceof ShardMessage.Acquire acquire) {
-      return acquire.keys().stream().anyMatch(key -> key.hasPrefix(prefix));
+      return acquire.keys().stream().anyMatch(mode::coversKey);
     }
     ShardMessage.Prepare prepare = (ShardMessage.Prepare) call;
     boolean isFound = false;
     for (cursor.reset(prepare.writes()); cursor.next(); ) {
-      isFound |= cursor.hasPrefix(prefix);
+      isFound |= mode.coversKey(cursor);
     }
     return isFound
-        || prepare.conditions().stream().anyMatch(condition -> condition.key().hasPrefix(prefix));
+        || prepare.conditions().stream().anyMatch(condition -> mode.coversKey(condition.key()));
   }
 
   public Vote.Refused createRefusal() {

@@ -2,6 +2,7 @@ package io.probekv.core.shard.locking;
 
 import io.probekv.core.deadlock.ShardDetector;
 import io.probekv.core.flow.Costs;
+import io.probekv.core.flow.RefusalCounters;
 import io.probekv.core.lock.AcquireResult;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockTable;
@@ -229,8 +230,10 @@ public final class CallLocker {
       }
       String reason = "ended a long wait for the overloaded key " + key;
       if (!call.options().first() && !transaction.isStarting(call.waitId())) {
+        context.environment.refusals.recordRefusal(RefusalCounters.Rule.LONG_WAIT);
         failTransaction(transaction, ErrorCode.ABORTED, reason);
       } else if (isStalled && !admission.getPermits().hasPermit(call.txnId())) {
+        context.environment.refusals.recordRefusal(RefusalCounters.Rule.LONG_WAIT);
         failTransaction(transaction, ErrorCode.OVERLOADED, reason);
       }
     }

@@ -1,6 +1,7 @@
 package io.probekv.core.shard.locking;
 
 import io.probekv.core.flow.Costs;
+import io.probekv.core.flow.RefusalCounters;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.ValueView;
 import io.probekv.core.shard.environment.LeaderComponent;
@@ -237,6 +238,7 @@ public final class DirectLocker implements LeaderComponent {
       boolean isFirstCongested,
       DirectWaits.Result result) {
     if (result == DirectWaits.Result.TOO_DEEP) {
+      context.environment.refusals.recordRefusal(RefusalCounters.Rule.WAIT_DEPTH);
       if (!transaction.hasHolds()) {
         // The coordinator does not know this shard, so its rollback would not reach it.
         registry.releaseTransaction(transaction);

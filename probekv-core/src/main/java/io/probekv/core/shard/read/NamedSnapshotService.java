@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard leader's side of named snapshots: it logs their catalog, and serves their reads. */
 public final class NamedSnapshotService implements LeaderComponent {
-  /** A replica without a free partition stops applying its log, so the leader leaves a reserve. */
-  private static final int MIN_FREE_PARTITIONS = 4;
-
   private final LeaderContext context;
   private final ShardEnvironment environment;
   private final ReadBarrier barrier;
@@ -95,7 +92,7 @@ public final class NamedSnapshotService implements LeaderComponent {
     if (catalog.version() <= layers.getCatalog().version()) {
       sendReport(senderId, catalog.version());
     } else if (!isLoggingCatalog
-        && (layers.countFreePartitions() >= MIN_FREE_PARTITIONS
+        && (layers.countFreePartitions() >= SnapshotLayers.MIN_FREE_PARTITIONS
             || catalog.streamEntries(SnapshotCatalog.Phase.STARTING).findAny().isEmpty())) {
       isLoggingCatalog = true;
       context.log.appendCommand(
@@ -111,7 +108,7 @@ public final class NamedSnapshotService implements LeaderComponent {
   private void sendReport(int serverId, long knownVersion) {
     inheritedPrepares.removeIf(txnId -> !context.state.getTransactions().isUndecided(txnId));
     SnapshotCatalog catalog = layers.getCatalog();
-    List<Layer> kept = layers.listKeptLayers();
+    List<Layer> kept = layers.listNamedLayers();
     context.loop.send(
         serverId,
         new PlacementMessage.SnapshotReport(
@@ -163,7 +160,7 @@ public final class NamedSnapshotService implements LeaderComponent {
     }
     SnapshotReference named = read.snapshot();
     SnapshotCatalog.Entry entry = layers.getCatalog().findEntry(named.name());
-    Layer layer = entry == null ? null : layers.findKeptLayer(entry.timestamp());
+    Layer layer = entry == null ? null : layers.findNamedLayer(entry.timestamp());
     String description = "snapshot '" + named.name() + "'";
     if (entry == null || entry.phase() == SnapshotCatalog.Phase.STARTING) {
       rejectMissingSnapshot(read, "has no " + description + "; see 'probekv snapshot list'");

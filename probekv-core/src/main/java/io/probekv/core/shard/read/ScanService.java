@@ -3,6 +3,7 @@ package io.probekv.core.shard.read;
 import io.probekv.core.flow.FairShare;
 import io.probekv.core.flow.MemoryBudget;
 import io.probekv.core.shard.data.PinnedSnapshot;
+import io.probekv.core.shard.data.RecentChanges;
 import io.probekv.core.shard.data.RetainedSnapshot;
 import io.probekv.core.shard.data.RetainedSnapshots;
 import io.probekv.core.shard.data.ShardData;
@@ -69,6 +70,7 @@ public final class ScanService implements LeaderComponent {
   private final HistoryReadQueue historyReads;
   private final SnapshotPins pins;
   private final ShardData data;
+  private final RecentChanges recentChanges;
   private final RetainedSnapshots retainedSnapshots;
   private final TrackedChanges trackedChanges;
 
@@ -90,8 +92,9 @@ public final class ScanService implements LeaderComponent {
     this.pins = pins;
     environment = context.environment;
     data = context.state.getData();
+    recentChanges = data.getRecentChanges();
     retainedSnapshots = data.getRetainedSnapshots();
-    trackedChanges = new TrackedChanges(context.loop, data, pins);
+    trackedChanges = new TrackedChanges(context.loop, recentChanges, pins);
     leadershipTimestamp = context.clock.getLatestTimestamp();
     retainedSnapshots.listSnapshots().forEach(this::inheritLease);
   }
@@ -152,7 +155,7 @@ public final class ScanService implements LeaderComponent {
   private void readHistory(ShardMessage.Call call, long timestamp, Runnable read) {
     historyReads.runOrDefer(
         call,
-        () -> data.hasManyVersionsAfter(timestamp),
+        () -> recentChanges.hasManyVersionsAfter(timestamp),
         read,
         () -> readHistory(call, timestamp, read));
   }
@@ -178,7 +181,7 @@ public final class ScanService implements LeaderComponent {
       long sizeBytes =
           retained != null
               ? 0
-              : data.estimateEarlierBytes(pin.timestamp(), pin.firstSlot(), pin.endSlot());
+              : recentChanges.estimateEarlierBytes(pin.timestamp(), pin.firstSlot(), pin.endSlot());
       if (!hasMemoryFor(sizeBytes)) {
         environment.rejectCall(
             pin,
@@ -189,11 +192,12 @@ public final class ScanService implements LeaderComponent {
       PinnedSnapshot snapshot;
       List<StripedKey> stripedKeys;
       if (retained != null) {
-        snapshot = retainedSnapshots.pinSnapshot(retained);
+        snapshot = data.getReplacedValues().pinRetained(retained);
         stripedKeys = retained.stripedKeys();
       } else {
-        SnapshotChanges changes = data.readChanges(pin.timestamp(), pin.firstSlot(), pin.endSlot());
-        snapshot = data.pinSnapshot(changes);
+        SnapshotChanges changes =
+            recentChanges.readChanges(pin.timestamp(), pin.firstSlot(), pin.endSlot());
+        snapshot = recentChanges.pinSnapshot(changes);
         stripedKeys = changes.getStripedKeys();
         if (pin.mayBeRetained()) {
           trackedChanges.addChanges(pin, changes);
@@ -341,8 +345,8 @@ public final class ScanService implements LeaderComponent {
   /** Returns whether so much changes that a later snapshot would probably be dropped too. */
   private boolean exceedsSizeLimit(ShardMessage.RetainSnapshot call) {
     try {
-      return data.estimateEarlierBytes(call.timestamp(), call.firstSlot(), call.endSlot())
-          > ShardData.MAX_EARLIER_BYTES;
+      return recentChanges.estimateEarlierBytes(call.timestamp(), call.firstSlot(), call.endSlot())
+          > RecentChanges.MAX_EARLIER_BYTES;
     } catch (SnapshotTooOldException e) {
       return false;
     }
@@ -410,10 +414,11 @@ public final class ScanService implements LeaderComponent {
     try {
       SnapshotChanges changes = trackedChanges.takeChanges(call);
       if (changes == null) {
-        if (!hasMemoryFor(data.estimateEarlierBytes(timestamp, call.firstSlot(), call.endSlot()))) {
+        if (!hasMemoryFor(
+            recentChanges.estimateEarlierBytes(timestamp, call.firstSlot(), call.endSlot()))) {
           return new ShardCommand.DropSnapshot(id);
         }
-        changes = data.readChanges(timestamp, call.firstSlot(), call.endSlot());
+        changes = recentChanges.readChanges(timestamp, call.firstSlot(), call.endSlot());
       }
       Map<Key, byte @Nullable []> valuesByKey = new LinkedHashMap<>(changes.getValues());
       for (int i = 0; i < call.counters().size(); i++) {
@@ -434,12 +439,12 @@ public final class ScanService implements LeaderComponent {
         sizeBytes += computeSize(key, valuesByKey.get(key));
       }
       for (Key key : listRestoredKeys(call)) {
-        if (sizeBytes <= ShardData.MAX_EARLIER_BYTES && !valuesByKey.containsKey(key)) {
+        if (sizeBytes <= RecentChanges.MAX_EARLIER_BYTES && !valuesByKey.containsKey(key)) {
           valuesByKey.put(key, data.readLatest(key));
           sizeBytes += computeSize(key, valuesByKey.get(key));
         }
       }
-      if (sizeBytes > ShardData.MAX_EARLIER_BYTES) {
+      if (sizeBytes > RecentChanges.MAX_EARLIER_BYTES) {
         return new ShardCommand.DropSnapshot(id);
       }
       List<StripedKey> stripedKeys =

@@ -3,8 +3,8 @@ package io.probekv.core.shard.read;
 import io.probekv.core.expiry.ExpiryHistory;
 import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.runtime.Loop;
+import io.probekv.core.shard.data.RecentChanges;
 import io.probekv.core.shard.data.RetainedSnapshots;
-import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.SnapshotChanges;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
@@ -20,14 +20,14 @@ final class TrackedChanges {
   private record Entry(ShardMessage.PinSnapshot pin, SnapshotChanges changes, long deadlineMs) {}
 
   private final Loop loop;
-  private final ShardData data;
+  private final RecentChanges recentChanges;
   private final SnapshotPins pins;
   private final MemoryCharge charge;
   private final List<Entry> entries = new ArrayList<>();
 
-  TrackedChanges(Loop loop, ShardData data, SnapshotPins pins) {
+  TrackedChanges(Loop loop, RecentChanges recentChanges, SnapshotPins pins) {
     this.loop = loop;
-    this.data = data;
+    this.recentChanges = recentChanges;
     this.pins = pins;
     charge = new MemoryCharge(loop.getMemory());
   }
@@ -36,7 +36,7 @@ final class TrackedChanges {
    * Tracks {@code changes}, which {@code pin} has just read, unless too many scans are starting.
    */
   void addChanges(ShardMessage.PinSnapshot pin, SnapshotChanges changes) {
-    if (entries.size() < RetainedSnapshots.MAX_COUNT && data.trackChanges(changes)) {
+    if (entries.size() < RetainedSnapshots.MAX_COUNT && recentChanges.trackChanges(changes)) {
       // The replicas refuse to retain an older snapshot.
       entries.add(
           new Entry(pin, changes, loop.getMonotonicMs() + ExpiryHistory.MIN_SPAN_MICROS / 1000));
@@ -49,7 +49,7 @@ final class TrackedChanges {
       if (entry.pin().txnId().equals(call.txnId())
           && entry.changes().isOf(call.timestamp(), call.firstSlot(), call.endSlot())) {
         entries.remove(entry);
-        return data.stopTracking(entry.changes()) ? entry.changes() : null;
+        return recentChanges.stopTracking(entry.changes()) ? entry.changes() : null;
       }
     }
     return null;
@@ -70,7 +70,7 @@ final class TrackedChanges {
   }
 
   private void removeEntries(Predicate<Entry> isEnded) {
-    entries.stream().filter(isEnded).forEach(entry -> data.stopTracking(entry.changes()));
+    entries.stream().filter(isEnded).forEach(entry -> recentChanges.stopTracking(entry.changes()));
     entries.removeIf(isEnded);
     charge.setBytes(entries.stream().mapToLong(entry -> entry.changes().getSizeBytes()).sum());
   }

@@ -21,6 +21,7 @@ public final class ControlState {
   /** Stored only once a command has changed it, which needs cluster version 3. */
   record Stored(
       WriteMode mode,
+      long loadStartTime,
       @Nullable StandbyControl standby,
       long voteTimestamp,
       long minReadTimestamp,
@@ -31,6 +32,7 @@ public final class ControlState {
   private final int shardId;
   private final StagedChanges staged;
   private WriteMode mode = WriteMode.INITIAL;
+  private long loadStartTime = ShardCommand.Prepare.NO_SHARD_TIME;
   private @Nullable StandbyControl standby;
   private long voteTimestamp;
   private long minReadTimestamp;
@@ -43,6 +45,7 @@ public final class ControlState {
     if (bytes != null) {
       Stored stored = Stored.CODEC.decode(bytes);
       mode = stored.mode();
+      loadStartTime = stored.loadStartTime();
       standby = stored.standby();
       voteTimestamp = stored.voteTimestamp();
       minReadTimestamp = stored.minReadTimestamp();
@@ -61,6 +64,11 @@ public final class ControlState {
     return mode;
   }
 
+  /** Returns that of {@link ShardCommand.SetLoadStartTime}, or {@code NO_SHARD_TIME}. */
+  public long getLoadStartTime() {
+    return loadStartTime;
+  }
+
   public @Nullable StandbyControl findStandby() {
     return standby;
   }
@@ -77,6 +85,11 @@ public final class ControlState {
 
   void setMode(WriteMode newMode) {
     mode = newMode;
+    setLoadStartTime(mode.isRestricted() ? loadStartTime : ShardCommand.Prepare.NO_SHARD_TIME);
+  }
+
+  void setLoadStartTime(long shardTime) {
+    loadStartTime = shardTime;
     isDirty = true;
   }
 
@@ -129,7 +142,13 @@ public final class ControlState {
 
   private StoreBatch combineBatches(int ownerShardId, StoreBatch changes) {
     Stored stored =
-        new Stored(mode, standby, voteTimestamp, minReadTimestamp, staged.copyLastPositions());
+        new Stored(
+            mode,
+            loadStartTime,
+            standby,
+            voteTimestamp,
+            minReadTimestamp,
+            staged.copyLastPositions());
     return writer -> {
       changes.writeTo(writer);
       writer.put(encodeKey(ownerShardId), Stored.CODEC.encode(stored));

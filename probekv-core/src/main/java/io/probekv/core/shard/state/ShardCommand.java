@@ -279,6 +279,11 @@ public sealed interface ShardCommand {
   record SyncStandby(StandbyControl control, @Fixed long timestamp, long shardTime)
       implements Control {}
 
+  /** The TTLs of all loads count from {@code shardTime}, until the shard accepts writes again. */
+  @Tag(53)
+  @Since(ClusterVersions.THIRD)
+  record SetLoadStartTime(long shardTime) implements Control {}
+
   /** Reserved: release 1.1.0 logged it after an accepted loss. */
   record ServedSlots(long lossEpoch, int endSlot) {}
 }

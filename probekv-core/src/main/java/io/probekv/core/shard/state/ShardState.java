@@ -4,10 +4,10 @@ import io.probekv.core.expiry.ExpiringKeys;
 import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.core.expiry.ExpiryHistory;
 import io.probekv.core.expiry.ExpirySweeper;
-import io.probekv.core.expiry.PartitionTable;
 import io.probekv.core.feed.FeedLog;
 import io.probekv.core.runtime.HybridClock;
 import io.probekv.core.shard.data.KeyLoader;
+import io.probekv.core.shard.data.ReplacedValues;
 import io.probekv.core.shard.data.RetainedSnapshots;
 import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.snapshot.SnapshotLayers;
@@ -25,7 +25,6 @@ import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.wire.ClusterVersions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -39,9 +38,6 @@ import org.jspecify.annotations.Nullable;
  * changes no key.
  */
 public final class ShardState {
-  /** The usual bound on the age of a replica's last cutoff. */
-  private static final long MAX_CUTOFF_AGE_MICROS = 300_000;
-
   /** A report of work may read the clock, so small commits share one. */
   private static final int MIN_REPORTED_KEY_COUNT = 32;
 
@@ -52,23 +48,20 @@ public final class ShardState {
   private final ShardData data;
   private final ExpiringKeys expiringKeys;
   private final SnapshotLayers layers;
-  private final IntSupplier getClusterVersion;
   private final WriteApplier applier;
   private final LoggedTransactions transactions;
   private final FeedLog feed;
+  private final FeedTimeConverter feedTimes;
+  private final ExpiredValueCollector collector;
   private final ControlState control;
   private final int firstSlot;
   private int endSlot;
   private long maxReadTimestamp;
   private long maxTimestamp;
   private long closedTimestamp;
-  private ShardCommand.ClockReading clockReading = new ShardCommand.ClockReading(0, 0);
   private boolean isLeading;
   private long commitCount;
   private int unreportedKeyCount;
-
-  /** Values that had expired at this timestamp may be deleted. */
-  private long sweptTimestamp;
 
   public ShardState(
       int shardId,
@@ -86,7 +79,6 @@ public final class ShardState {
     endSlot = metadata.endSlot();
     maxReadTimestamp = metadata.maxReadTimestamp();
     shardClock = new ShardClock(readMonotonicMicros, metadata.shardTime());
-    this.getClusterVersion = getClusterVersion;
     expiringKeys =
         new ExpiringKeys(
             store,
@@ -102,14 +94,19 @@ public final class ShardState {
             expiringKeys.getStore(),
             metadata.maxTimestamp(),
             metadata.cutoff(),
-            new RetainedSnapshots(
-                expiringKeys.getStore(), shardId, ShardMetadata.DIRECTORY + "/scan"),
-            layers);
+            new ReplacedValues(
+                expiringKeys.getStore(),
+                new RetainedSnapshots(
+                    expiringKeys.getStore(), shardId, ShardMetadata.DIRECTORY + "/scan"),
+                layers,
+                () -> getClusterVersion.getAsInt() >= ClusterVersions.THIRD));
     data.getStripeIndex().addKeys(metadata.stripedKeys());
     data.getStripeIndex().confirmStripes(metadata.confirmedStripes());
     applier = new WriteApplier(data, expiringKeys);
     transactions = new LoggedTransactions(store, shardId, metadata);
     feed = new FeedLog(store, shardId, ShardMetadata.DIRECTORY + "/feed");
+    feedTimes = new FeedTimeConverter(feed, data.getExpiryHistory());
+    collector = new ExpiredValueCollector(this, expiringKeys, layers, getClusterVersion);
     control = new ControlState(store, shardId);
     observeTimestamp(metadata.maxTimestamp());
   }
@@ -136,6 +133,10 @@ public final class ShardState {
 
   public FeedLog getFeed() {
     return feed;
+  }
+
+  public ExpiredValueCollector getCollector() {
+    return collector;
   }
 
   public ControlState getControl() {
@@ -236,7 +237,7 @@ public final class ShardState {
       observeTimestamp(transactions.getMinStartTimestamp());
     } else if (command instanceof ShardCommand.RaiseMaxReadTimestamp raise) {
       maxReadTimestamp = Math.max(maxReadTimestamp, raise.timestamp());
-      clockReading = Objects.requireNonNullElse(raise.clockReading(), clockReading);
+      feedTimes.recordClockReading(raise.clockReading());
     } else if (command instanceof ShardCommand.Expire expire) {
       observeLeaderClock(expire.cutoff().timestamp());
       layers.recordCutoff(getCutoff(), expire.cutoff().timestamp());
@@ -258,7 +259,7 @@ public final class ShardState {
         feed.suspendRetention();
       }
     } else if (command instanceof ShardCommand.ClockReading reading) {
-      clockReading = reading;
+      feedTimes.recordClockReading(reading);
     } else if (command instanceof ShardCommand.DescribePrepare description) {
       PreparedTransaction transaction = transactions.findPrepared(description.txnId());
       if (transaction == null || !transaction.isDecided()) {
@@ -284,7 +285,6 @@ public final class ShardState {
       data.getStripeIndex().confirmStripes(confirmation.stripes());
     } else if (command instanceof ShardCommand.RenewSnapshotLease renewal) {
       data.getRetainedSnapshots().resetLeaseAge(renewal.id());
-
     } else if (command instanceof ShardCommand.SetSnapshotCatalog setting) {
       layers.applyCatalog(setting.catalog());
     } else if (command instanceof ShardCommand.Control change) {
@@ -300,6 +300,9 @@ public final class ShardState {
     if (command instanceof ShardCommand.SetWriteMode setting) {
       observeLeaderClock(setting.timestamp());
       control.setMode(setting.mode());
+    } else if (command instanceof ShardCommand.SetLoadStartTime start) {
+      adoptWriteTime(term, start.shardTime(), receivedMicros);
+      control.setLoadStartTime(start.shardTime());
     } else if (command instanceof ShardCommand.StageChanges stage) {
       control.stageChanges(stage.changes());
       if (!isLeading) {
@@ -378,50 +381,6 @@ public final class ShardState {
     };
   }
 
-  /** Frees the space of some keys that had expired at {@code timestamp}. */
-  public void sweepExpiredKeys(long timestamp, Runnable requestCheckpoint) {
-    if (hasExpiringKeys()) {
-      sweptTimestamp = timestamp;
-      expiringKeys.sweepKeys(findSweptCutoff(timestamp), requestCheckpoint);
-      if (canDropAny(expiringKeys.listExpiredPartitions(findDroppedCutoff()))) {
-        requestCheckpoint.run();
-      }
-    }
-  }
-
-  private boolean canDropAny(List<PartitionTable.Partition> expired) {
-    return expired.size() > Integer.bitCount(layers.computeKeptMask(expired));
-  }
-
-  /** Returns whether further checkpoints would move or delete values of named snapshots. */
-  public boolean hasSnapshotWork() {
-    return layers.needsCheckpoint()
-        || (layers.isRecording()
-            && layers.computeKeptMask(expiringKeys.listExpiredPartitions(findDroppedCutoff()))
-                != 0);
-  }
-
-  /** Returns the cutoff at {@code timestamp}, or one that no new retained snapshot precedes. */
-  private ExpiryCutoff findSweptCutoff(long timestamp) {
-    // A commit that a named snapshot has may yet replace a value that expired after the snapshot.
-    if (layers.isRecording()
-        && layers.isLate(transactions.computeResolvedTimestamp(maxTimestamp) + 1)) {
-      return ExpiryCutoff.INITIAL;
-    }
-    long maxSweptTimestamp = maxTimestamp - ExpiryHistory.MIN_SPAN_MICROS;
-    ExpiryCutoff cutoff =
-        data.getExpiryHistory().findNearest(Math.min(timestamp, maxSweptTimestamp));
-    return cutoff.timestamp() <= maxSweptTimestamp ? cutoff : ExpiryCutoff.INITIAL;
-  }
-
-  /** Unlike the sweeper's deletions, a dropped partition leaves no earlier values for snapshots. */
-  private ExpiryCutoff findDroppedCutoff() {
-    long timestamp = Math.min(sweptTimestamp, data.getExpiryHistory().getMinOldReadTimestamp());
-    ExpiryCutoff cutoff = findSweptCutoff(timestamp);
-    return data.getRetainedSnapshots()
-        .limitCutoff(cutoff.timestamp() <= timestamp ? cutoff : ExpiryCutoff.INITIAL);
-  }
-
   public StoreBatch takeCheckpoint() {
     ShardMetadata metadata =
         new ShardMetadata(
@@ -445,24 +404,7 @@ public final class ShardState {
     StoreBatch outcomes = transactions.takeCheckpoint();
     StoreBatch changes = feed.takeCheckpoint();
     StoreBatch controlChanges = control.takeCheckpoint();
-    ExpiryCutoff droppedCutoff = findDroppedCutoff();
-    List<PartitionTable.Partition> expired = expiringKeys.listExpiredPartitions(droppedCutoff);
-    int keptMask = layers.computeKeptMask(expired);
-    if (canDropAny(expired)) {
-      data.getExpiryHistory().recordDroppedValues(droppedCutoff);
-    }
-    StoreBatch keys =
-        expiringKeys.takeCheckpoint(
-            layers.takeCheckpoint(
-                data.takeCheckpoint(),
-                StoreKeys.getDataRange(firstSlot, endSlot),
-                expired,
-                expiringKeys.computePartitionMask()),
-            droppedCutoff,
-            keptMask,
-            getCutoff(),
-            readShardTime(),
-            getClusterVersion.getAsInt() >= ClusterVersions.THIRD);
+    StoreBatch keys = collector.takeKeyCheckpoint();
     return writer -> {
       metadata.writeTo(writer, shardId);
       outcomes.writeTo(writer);
@@ -533,48 +475,15 @@ public final class ShardState {
     reportKeyWork(prepare.writes().size());
     applier.applyWrites(prepare, commitTimestamp, isLeading);
     transactions.addCommit(prepare, commitTimestamp);
-    long waitMs = computeTtlWaitMs(prepare, commitTimestamp);
-    feed.recordCommit(
-        prepare.txnId(),
-        commitTimestamp,
-        prepare.writes(),
-        waitMs,
-        waitMs == 0 ? 0 : Math.min(waitMs, computeMaxElapsedMs(prepare, commitTimestamp)));
+    feedTimes.recordCommit(prepare, commitTimestamp);
     commitCount++;
-  }
-
-  /** The store counts a TTL from the prepare, and the feed from the commit, which may be later. */
-  private long computeTtlWaitMs(ShardCommand.Prepare prepare, long commitTimestamp) {
-    return prepare.shardTime() == ShardCommand.Prepare.NO_SHARD_TIME || !feed.isRecording()
-        ? 0
-        : Math.max(0, commitTimestamp - prepare.timestamp() - HybridClock.MAX_LEAD_MICROS) / 1000;
-  }
-
-  /** Timestamps are equal on all replicas, but can jump. Cutoffs bound the time that has passed. */
-  private long computeMaxElapsedMs(ShardCommand.Prepare prepare, long commitTimestamp) {
-    ExpiryCutoff cutoff = data.getExpiryHistory().findNearest(commitTimestamp);
-    long commitTime = cutoff.shardTime() - Math.max(0, cutoff.timestamp() - commitTimestamp);
-    return Math.max(0, commitTime - prepare.shardTime() + MAX_CUTOFF_AGE_MICROS) / 1000;
   }
 
   /** Takes a logged reading of the leader's clock, which is the same on every replica. */
   private void observeLeaderClock(long timestamp) {
     observeTimestamp(timestamp);
     feed.recordLoggedTimestamp(
-        timestamp, firstSlot, endSlot, mayHaveTtls(), computeMaxIdleMicros(timestamp));
-  }
-
-  /**
-   * Returns how much more the timestamps have advanced than the shard time, between the last cutoff
-   * and the entry with {@code timestamp}; or {@code Long.MAX_VALUE} if the log does not tell.
-   */
-  private long computeMaxIdleMicros(long timestamp) {
-    ExpiryCutoff cutoff = getCutoff();
-    return clockReading.timestamp() < timestamp
-            || cutoff.lockedValues().size() >= ExpiryCutoff.MAX_LOCKED_VALUES
-        ? Long.MAX_VALUE
-        : (clockReading.timestamp() - cutoff.timestamp())
-            - (clockReading.shardTime() - cutoff.shardTime());
+        timestamp, firstSlot, endSlot, mayHaveTtls(), feedTimes.computeMaxIdleMicros(timestamp));
   }
 
   private void observeTimestamp(long timestamp) {

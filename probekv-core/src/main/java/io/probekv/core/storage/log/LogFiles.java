@@ -42,6 +42,14 @@ public interface LogFiles {
     saveSyncedSequence(sequence);
   }
 
+  /**
+   * Records the last synced frame without a sync, so that only a power loss can undo that. Returns
+   * false if the disk is full.
+   */
+  default boolean writeAcknowledgedSequence(long sequence) {
+    return true;
+  }
+
   /** Returns the frame that the log must reach, by the record of earlier runs, or 0 without one. */
   default long getRequiredSequence() {
     return 0;

@@ -98,6 +98,11 @@ final class LogFrameWriter {
     return files.saveSyncedSequence(getCounterSequence());
   }
 
+  /** Like {@link #saveSyncedSequence}, but it needs a sync only if the disk is full. */
+  boolean writeAcknowledgedSequence() {
+    return files.writeAcknowledgedSequence(syncedSequence) || saveSyncedSequence();
+  }
+
   void saveSyncedSequenceLater() {
     files.saveSyncedSequenceLater(getCounterSequence());
   }

@@ -126,7 +126,8 @@ public final class SharedLog {
   /** Makes the written batches durable and acknowledges them. */
   public void syncBatches() {
     writer.syncFrame();
-    isAcknowledgementBlocked = needsSavedSequence && !writer.saveSyncedSequence();
+    isAcknowledgementBlocked =
+        !(needsSavedSequence ? writer.saveSyncedSequence() : writer.writeAcknowledgedSequence());
     for (; !isAcknowledgementBlocked && writtenBatchCount > 0; writtenBatchCount--) {
       batches.remove().onDurable().run();
     }

@@ -7,6 +7,7 @@ import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.protocol.Condition;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.Operation;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.WriteList;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,12 +70,15 @@ final class CommitPlanner {
     Map<Key, GatheredCounter> counters = transaction.getLocks().getGatheredCounters();
     if (!counters.isEmpty()) {
       List<Write> clientWrites = List.copyOf(writes);
-      String violation = findViolation(counters, conditions, clientWrites);
+      String problem =
+          findFirstReason(counters, conditions, clientWrites, GatheredCounter::findProblem);
+      if (problem != null) {
+        return createRefusal(sequence, ErrorCode.ERR, problem);
+      }
+      String violation =
+          findFirstReason(counters, conditions, clientWrites, GatheredCounter::findViolation);
       if (violation != null) {
-        return new ReadOnlyCommit(
-            transaction,
-            sequence.requestId,
-            transaction.createFailure(ErrorCode.CONDITION_FAILED, violation));
+        return createRefusal(sequence, ErrorCode.CONDITION_FAILED, violation);
       }
       List<Write> expandedWrites = expandWrites(counters, clientWrites);
       writes = WriteList.copyOf(expandedWrites);
@@ -96,13 +101,24 @@ final class CommitPlanner {
     return new WriteCommit(sequence, writes, conditions, logicalWrites);
   }
 
-  private static @Nullable String findViolation(
-      Map<Key, GatheredCounter> counters, List<Condition> conditions, List<Write> writes) {
+  private static ReadOnlyCommit createRefusal(
+      CommitSequence sequence, ErrorCode code, String message) {
+    return new ReadOnlyCommit(
+        sequence.transaction,
+        sequence.requestId,
+        sequence.transaction.createFailure(code, message));
+  }
+
+  private static @Nullable String findFirstReason(
+      Map<Key, GatheredCounter> counters,
+      List<Condition> conditions,
+      List<Write> writes,
+      BiFunction<GatheredCounter, Operation, @Nullable String> findReason) {
     return Stream.concat(conditions.stream(), writes.stream())
         .map(
             operation -> {
               GatheredCounter counter = counters.get(operation.key());
-              return counter == null ? null : counter.findViolation(operation);
+              return counter == null ? null : findReason.apply(counter, operation);
             })
         .filter(Objects::nonNull)
         .findFirst()

@@ -1,6 +1,7 @@
 package io.probekv.core.txn.commit;
 
 import io.probekv.core.flow.Costs;
+import io.probekv.core.flow.RefusalCounters;
 import io.probekv.core.txn.context.ShardLinks;
 import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.state.CommitAttempt;
@@ -288,6 +289,7 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
         return false;
       }
       if (link.refusesPrepare()) {
+        context.metrics().recordRefusal(RefusalCounters.Rule.PREPARE_LIMIT);
         // Clients retry through a failover, but give up in overload.
         transaction.abort(
             link.hasNewLeader() ? ErrorCode.UNAVAILABLE : ErrorCode.OVERLOADED,

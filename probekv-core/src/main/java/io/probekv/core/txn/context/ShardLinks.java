@@ -27,7 +27,7 @@ public final class ShardLinks {
   /** Well below the age of a shard's floor, which a start timestamp must not fall behind. */
   private static final long MAX_CLOCK_AGE_MS = 5000;
 
-  private static final long MAX_RESPONSIVE_SILENCE_MS = 275;
+  private static final long MAX_REPLY_GAP_MS = 275;
   private static final long LIVENESS_CHECK_PERIOD_MS = 25;
   private static final long DISK_FULL_RETRY_MS = 1000;
   private static final long NEVER = Long.MIN_VALUE / 2;
@@ -141,7 +141,7 @@ public final class ShardLinks {
      * may ask the leader, so that a later call returns true.
      */
     public boolean checkResponsive() {
-      if (runningMs - answeredMs <= MAX_RESPONSIVE_SILENCE_MS) {
+      if (runningMs - answeredMs <= MAX_REPLY_GAP_MS) {
         return true;
       }
       int leaderId = router.getLeader(shardId);
@@ -163,12 +163,19 @@ public final class ShardLinks {
       return health.isUnavailable(runningMs);
     }
 
-    /** The start rate protects this loop's own shards, whose clients mostly come here. */
+    /**
+     * Most of a shard's clients come to its leader's server, and in a large cluster to any loop
+     * there. So those loops share a least limit of their own. The start rate protects this loop's
+     * own shards.
+     */
     public boolean refusesPrepare() {
-      int coordinatorCount = router.getClusterMap().servers().size() * loop.getLoopCount();
-      return prepareLimit.isReached(coordinatorCount, runningMs)
-          && (router.getLeader(shardId) != loop.getServerId()
-              || shardId % loop.getLoopCount() != loop.getLoopIndex());
+      int serverCount = router.getClusterMap().servers().size();
+      if (!prepareLimit.isReached(serverCount * loop.getLoopCount(), runningMs)) {
+        return false;
+      }
+      return router.getLeader(shardId) != loop.getServerId()
+          || (shardId % loop.getLoopCount() != loop.getLoopIndex()
+              && prepareLimit.isReached(loop.getLoopCount(), runningMs));
     }
 
     /** Returns whether a recent leader change explains a backlog. */
@@ -177,7 +184,7 @@ public final class ShardLinks {
     }
 
     private void checkLeaderServer() {
-      if (loop.getPeerMonitor().isSilent(router.getLeader(shardId))) {
+      if (loop.getPeerMonitor().isUnresponsive(router.getLeader(shardId))) {
         health.recordServerFailure(runningMs);
       }
     }
@@ -205,7 +212,7 @@ public final class ShardLinks {
   private long failoverUntilMs;
   private long clockObservedMs = NEVER;
 
-  ShardLinks(Loop loop, ShardRouter router, HybridClock clock, FlowSettings settings) {
+  public ShardLinks(Loop loop, ShardRouter router, HybridClock clock, FlowSettings settings) {
     this.settings = settings;
     this.loop = loop;
     this.router = router;
@@ -306,7 +313,7 @@ public final class ShardLinks {
           answeredCount
               < Math.max(MIN_ANSWERED_SHARD_COUNT, ANSWERED_SHARDS_PER_SUSPECTED * suspectedCount);
     }
-    if (loop.getPeerMonitor().hasSilentPeers()) {
+    if (loop.getPeerMonitor().hasUnresponsivePeers()) {
       linksByShard.values().forEach(Link::checkLeaderServer);
     }
     linksByShard.values().forEach(Link::sendDueSearch);

@@ -3,6 +3,7 @@ package io.probekv.core.txn.context;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.probekv.core.flow.RefusalCounters;
 import io.probekv.core.runtime.LatencyTimers;
 import io.probekv.protocol.ErrorCode;
 import java.util.EnumMap;
@@ -14,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 public final class TxnMetrics {
   private final Map<ErrorCode, Counter> failureCounters = new EnumMap<>(ErrorCode.class);
   private final Timer latency;
+  private final RefusalCounters refusals;
   private final Counter withdrawalCounter;
   private final Counter stripeReleaseCounter;
 
@@ -24,6 +26,7 @@ public final class TxnMetrics {
     }
     withdrawalCounter = meters.counter("probekv.commits.withdrawn");
     stripeReleaseCounter = meters.counter("probekv.counters.stripe.releases");
+    refusals = new RefusalCounters(meters);
     latency = LatencyTimers.getTransactionTimer(meters);
   }
 
@@ -37,6 +40,10 @@ public final class TxnMetrics {
 
   public void recordStripeRelease() {
     stripeReleaseCounter.increment();
+  }
+
+  public void recordRefusal(RefusalCounters.Rule rule) {
+    refusals.recordRefusal(rule);
   }
 
   public void recordFailure(ErrorCode code) {

@@ -15,6 +15,8 @@ import java.util.Map;
  * first {@link #MAX_SERIES_COUNT} pairs, and counts later ones under {@link #OTHER}.
  */
 public final class UserMetrics {
+  public static final String USER_TAG = "user";
+
   static final String OTHER = "(other)";
   static final int MAX_SERIES_COUNT = 256;
   static final int MAX_LABELS_PER_USER = 32;
@@ -62,7 +64,7 @@ public final class UserMetrics {
     List<String> labels =
         all.stream()
             .map(Counter::getId)
-            .filter(id -> user.equals(id.getTag("user")))
+            .filter(id -> user.equals(id.getTag(USER_TAG)))
             .map(id -> id.getTag("label"))
             .toList();
     boolean isFull = all.size() >= MAX_SERIES_COUNT;
@@ -70,7 +72,7 @@ public final class UserMetrics {
         labels.contains(label) || (!isFull && labels.size() < MAX_LABELS_PER_USER);
     Tags tags =
         Tags.of(
-            "user",
+            USER_TAG,
             isFull && labels.isEmpty() ? OTHER : user,
             "label",
             hasOwnSeries ? label : OTHER);

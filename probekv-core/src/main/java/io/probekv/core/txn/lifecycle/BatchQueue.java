@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class BatchQueue {
   // The share of each lane up to FULL_SHARE_DELAY_MICROS, with and without other users' traffic.
   private static final double SHARE_BESIDE_TRAFFIC = 0.1;
-  private static final double SHARE_ALONE = 0.5;
+  private static final double SHARE_WITHOUT_TRAFFIC = 0.5;
   private static final double FULL_SHARE_DELAY_MICROS = 1000;
 
   /** Batch work advances at any load. */
@@ -137,7 +137,7 @@ final class BatchQueue {
   private long computePauseMicros(long costMicros) {
     double excess = Math.max(1, loop.getQueueingDelayMicros() / FULL_SHARE_DELAY_MICROS);
     double share =
-        (context.bulkQueue().hasSmallTraffic() ? SHARE_BESIDE_TRAFFIC : SHARE_ALONE)
+        (context.bulkQueue().hasSmallTraffic() ? SHARE_BESIDE_TRAFFIC : SHARE_WITHOUT_TRAFFIC)
             / (excess * excess);
     return Math.min((long) (costMicros / Math.max(share, MIN_SHARE)), MAX_PAUSE_MICROS);
   }

@@ -1,5 +1,6 @@
 package io.probekv.core.txn.lifecycle;
 
+import io.probekv.core.flow.RefusalCounters;
 import io.probekv.core.txn.context.CoordinatorContext;
 import io.probekv.core.txn.state.ShardCall;
 import io.probekv.protocol.ErrorCode;
@@ -26,6 +27,7 @@ public final class ResponseHandler {
     Transaction transaction = table.findTransaction(message.txnId());
     if (transaction != null
         && transaction.getOrCreateWaitChain().handleMessage(message, transaction.isCommitting())) {
+      context.metrics().recordRefusal(RefusalCounters.Rule.WAIT_DEPTH);
       transaction.abort(ErrorCode.ABORTED, ShardMessage.CheckWaitDepth.ABORT_REASON);
     }
   }

@@ -2,10 +2,12 @@ package io.probekv.core.txn.lifecycle;
 
 import io.probekv.core.flow.FlowSettings;
 import io.probekv.core.flow.QueuePolicy;
+import io.probekv.core.flow.RefusalCounters;
 import io.probekv.core.flow.StartRateLimiter;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.txn.context.CoordinatorContext;
 import io.probekv.core.txn.context.ShardLinks;
+import io.probekv.core.txn.context.TxnMetrics;
 import io.probekv.protocol.client.Reply;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -29,6 +31,7 @@ final class StartQueue {
   private final StartRateLimiter rateLimiter;
   private final QueuePolicy policy;
   private final ShardLinks links;
+  private final TxnMetrics metrics;
   private final Consumer<Transaction> onStart;
   private boolean retryScheduled;
   private boolean starting;
@@ -38,6 +41,7 @@ final class StartQueue {
     this.onStart = onStart;
     loop = context.loop();
     links = context.links();
+    metrics = context.metrics();
     maxOpenCount = context.settings().maxOpenTransactions();
     settings = context.flow();
     rateLimiter = new StartRateLimiter(settings);
@@ -73,9 +77,11 @@ final class StartQueue {
             || (queue.size() >= MAX_BACKLOG_COUNT
                 && waitMs >= MAX_BACKLOG_MS
                 && !links.hasRecentFailover());
-    return isRefused
-        ? Reply.Failure.ofStartRefusal("", 0, (int) Math.max(settings.retryDelayMs(), waitMs))
-        : null;
+    if (!isRefused) {
+      return null;
+    }
+    metrics.recordRefusal(RefusalCounters.Rule.START_RATE);
+    return Reply.Failure.ofStartRefusal("", 0, (int) Math.max(settings.retryDelayMs(), waitMs));
   }
 
   /** Starts {@code transaction} now or later, or aborts it with {@code OVERLOADED}. */
@@ -114,6 +120,7 @@ final class StartQueue {
       transaction.abortAsTimedOut();
     } else if (policy.refusesHead(
         transaction.getElapsedMs(), queue.size(), loop.getMonotonicMs())) {
+      metrics.recordRefusal(RefusalCounters.Rule.START_RATE);
       transaction.abort(
           Reply.Failure.ofStartRefusal("", transaction.getAge(), settings.retryDelayMs()));
     } else if (rateLimiter.tryAcquireToken()) {

@@ -1,6 +1,7 @@
 package io.probekv.core.txn.lifecycle;
 
 import io.probekv.core.deadlock.WaitList;
+import io.probekv.core.flow.RefusalCounters;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.txn.context.CoordinatorContext;
 import io.probekv.core.txn.context.UserMetrics;
@@ -142,6 +143,7 @@ public final class TransactionTable {
       admittedBySequence.add(transaction.getTxnId().sequence(), transaction);
       transaction.onAdmitted();
     } else {
+      context.metrics().recordRefusal(RefusalCounters.Rule.LABEL_LIMIT);
       transaction.abort(
           ErrorCode.OVERLOADED, "most open transactions with this label wait long for locks");
     }

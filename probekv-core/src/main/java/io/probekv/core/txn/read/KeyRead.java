@@ -83,7 +83,18 @@ abstract class KeyRead extends CoordinatorOperation {
 
   /** Adds the stripes that were just read to their counters' values in the reply. */
   final Map<Key, GatheredCounter> sumStripes() {
-    return Objects.requireNonNull(gather).sumStripes(values);
+    return Objects.requireNonNull(gather).sumStripes(values, context.router().getClusterMap());
+  }
+
+  /** Aborts the transaction if the value of one of {@code counters} is unknown. */
+  final boolean abortIfUncertain(Map<Key, GatheredCounter> counters) {
+    for (GatheredCounter counter : counters.values()) {
+      if (counter.problem() != null) {
+        transaction.abort(ErrorCode.ERR, counter.problem());
+        return true;
+      }
+    }
+    return false;
   }
 
   private void selectKeys(List<Key> newKeys) {

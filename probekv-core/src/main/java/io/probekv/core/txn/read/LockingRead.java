@@ -1,6 +1,7 @@
 package io.probekv.core.txn.read;
 
 import io.probekv.core.flow.Costs;
+import io.probekv.core.stripe.GatheredCounter;
 import io.probekv.core.txn.lifecycle.CoordinatorOperation;
 import io.probekv.core.txn.lifecycle.Transaction;
 import io.probekv.core.txn.state.ShardCall;
@@ -16,6 +17,7 @@ import io.probekv.protocol.peer.LockIntent;
 import io.probekv.protocol.peer.ShardMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ public final class LockingRead extends KeyRead {
   /** Whether the transaction had asked for no lock before the current round. */
   private boolean isFirstLock;
 
+  private boolean isPartOfCommit;
   private Supplier<List<LockIntent>> listCommitIntents = List::of;
 
   public LockingRead(
@@ -59,6 +62,7 @@ public final class LockingRead extends KeyRead {
   /** Makes this read a step of a commit, which needs further locks afterwards. */
   public LockingRead withCommitIntents(Supplier<List<LockIntent>> listIntents) {
     listCommitIntents = listIntents;
+    isPartOfCommit = true;
     return this;
   }
 
@@ -174,7 +178,12 @@ public final class LockingRead extends KeyRead {
       return;
     }
     if (isReadingStripes()) {
-      locks.addGatheredCounters(sumStripes());
+      Map<Key, GatheredCounter> counters = sumStripes();
+      // A commit may overwrite the counter, which needs no value.
+      if (!isPartOfCommit && abortIfUncertain(counters)) {
+        return;
+      }
+      locks.addGatheredCounters(counters);
     } else {
       recordKinds();
       if (!transaction.getSession().isInternal() && trySelectStripes()) {

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * striped counters without having asked every shard, it chooses again with their stripes' shards.
  */
 public final class ScanRead extends CoordinatorOperation {
-  /** Bounds the pins that a scan discards while leaders keep changing. */
+  /** Bounds the restarts after a rejection, and separately those after a failed retention. */
   private static final int MAX_RESTART_COUNT = 8;
 
   /** A later rejection may itself be a shard's timeout, which a restart would repeat. */
@@ -79,7 +79,8 @@ public final class ScanRead extends CoordinatorOperation {
   private boolean isTooOldToRetain;
   private @Nullable String rejectionMessage;
   private long choiceStartMs;
-  private int restartCount;
+  private int rejectionRestartCount;
+  private int retentionRestartCount;
   private long timestamp;
   private int pageEndSlot;
   private CoordinatorMessage.@Nullable PageRead page;
@@ -164,7 +165,7 @@ public final class ScanRead extends CoordinatorOperation {
   public boolean handlesRejection(CoordinatorMessage.Rejected rejection) {
     return choosesTimestamp
         && rejection.code() == ErrorCode.UNAVAILABLE
-        && restartCount < MAX_RESTART_COUNT
+        && rejectionRestartCount < MAX_RESTART_COUNT
         && context.loop().getMonotonicMs() - choiceStartMs < MAX_RESTART_DELAY_MS;
   }
 
@@ -202,9 +203,9 @@ public final class ScanRead extends CoordinatorOperation {
 
   @Override
   protected void onRoundCompleted() {
-    if ((isTooOldToRetain || rejectionMessage != null)
+    if ((rejectionMessage != null
+            || (isTooOldToRetain && retentionRestartCount < MAX_RESTART_COUNT))
         && choosesTimestamp
-        && restartCount < MAX_RESTART_COUNT
         && snapshot.tryResetTimestamp()) {
       restartScan();
     } else if (rejectionMessage != null) {
@@ -235,7 +236,11 @@ public final class ScanRead extends CoordinatorOperation {
   }
 
   private void restartScan() {
-    restartCount++;
+    if (rejectionMessage != null) {
+      rejectionRestartCount++;
+    } else {
+      retentionRestartCount++;
+    }
     isTooOldToRetain = false;
     rejectionMessage = null;
     hasChosenWithStripes = false;

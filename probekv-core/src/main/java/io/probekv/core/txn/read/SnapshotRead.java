@@ -93,8 +93,9 @@ public final class SnapshotRead extends KeyRead {
       selectRequestedKeys();
       sendReads(ShardMessage.SnapshotMode.READ_AT);
     } else if (isReadingStripes()) {
-      sumStripes();
-      finishRead();
+      if (!abortIfUncertain(sumStripes())) {
+        finishRead();
+      }
     } else if (trySelectStripes()) {
       if (!hasChosenWithStripes && !transaction.tryChargeMemory(this, Costs.estimateKeys(keys))) {
         return;

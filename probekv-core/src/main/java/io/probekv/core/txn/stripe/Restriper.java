@@ -3,6 +3,7 @@ package io.probekv.core.txn.stripe;
 import io.micrometer.core.instrument.Counter;
 import io.probekv.core.stripe.GatheredCounter;
 import io.probekv.core.stripe.StripePlanner;
+import io.probekv.core.stripe.UncertainCounters;
 import io.probekv.core.txn.context.CoordinatorContext;
 import io.probekv.core.txn.lifecycle.ReplySink;
 import io.probekv.protocol.Key;
@@ -27,6 +28,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the transactions that add stripes to a counter, move their values to the base key, and merge
@@ -37,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * first reads its stripes without locks, which proves that every participant has a leader.
  */
 public final class Restriper {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Restriper.class);
+  private static final int MAX_REPORTED_KEYS = 16_384;
   private static final int MAX_QUEUED_REQUESTS = 1024;
   private static final int MAX_RUNNING_REQUESTS = 4;
   private static final int MAX_MOVED_STRIPES = 256;
@@ -147,8 +152,12 @@ public final class Restriper {
         moved.add(counter.decodeStripe(stripes.get(i).getStripeIndex(), values.values().get(i)));
       }
       List<Write> writes = new ArrayList<>();
-      if (movesAllCredits) {
-        new GatheredCounter(counter.computeValue(moved), moved)
+      String problem =
+          UncertainCounters.findProblem(context.router().getClusterMap(), key, counter, moved);
+      if (problem != null) {
+        reportProblem(key, problem);
+      } else if (movesAllCredits) {
+        new GatheredCounter(counter.computeValue(moved), moved, null)
             .appendWrites(new Write.Add(key, 0, Write.NO_FLOOR), writes);
       } else {
         for (int i = 0; i < stripes.size(); i++) {
@@ -202,6 +211,7 @@ public final class Restriper {
   private final Counter mergeCounter;
   private final Map<Key, StripeMessage.Restripe> requestsByKey = new LinkedHashMap<>();
   private final Set<Key> runningKeys = new HashSet<>();
+  private final Set<Key> reportedKeys = new HashSet<>();
   private long lastHandle;
 
   /** {@code session} runs a request, and must be internal. */
@@ -233,6 +243,12 @@ public final class Restriper {
       Key key = requestsByKey.keySet().iterator().next();
       runningKeys.add(key);
       new Step(Objects.requireNonNull(requestsByKey.remove(key))).start();
+    }
+  }
+
+  private void reportProblem(Key key, String problem) {
+    if (reportedKeys.size() < MAX_REPORTED_KEYS && reportedKeys.add(key)) {
+      LOGGER.warn("Reads fail: {}", problem);
     }
   }
 
