@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.probekv</groupId>
   <artifactId>probekv-parent</artifactId>
-  <version>2.0.0</version>
+  <version>1.3.0</version>
   <packaging>pom</packaging>
   <description>A sharded, replicated, serializable key-value store with edge-chasing deadlock detection</description>
 

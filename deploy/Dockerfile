@@ -1,4 +1,4 @@
-# Build in the unpacked archive: docker build --file deploy/Dockerfile --tag probekv:2.0.0 .
+# Build in the unpacked archive: docker build --file deploy/Dockerfile --tag probekv:1.3.0 .
 FROM eclipse-temurin:17-jdk
 COPY bin /opt/probekv/bin
 COPY conf /opt/probekv/conf

@@ -21,7 +21,7 @@
     <dependency>
       <groupId>io.probekv</groupId>
       <artifactId>probekv-client</artifactId>
-      <version>2.0.0</version>
+      <version>1.3.0</version>
     </dependency>
   </dependencies>
 

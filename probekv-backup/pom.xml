@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.probekv</groupId>
     <artifactId>probekv-parent</artifactId>
-    <version>2.0.0</version>
+    <version>1.3.0</version>
   </parent>
   <artifactId>probekv-backup</artifactId>
   <description>Backups and restores, in local files and in S3</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.probekv</groupId>
     <artifactId>probekv-parent</artifactId>
-    <version>2.0.0</version>
+    <version>1.3.0</version>
   </parent>
   <artifactId>probekv-process-tests</artifactId>
   <description>Tests with real processes, sockets and time, and static checks of all modules</description>

@@ -14,7 +14,7 @@ import java.time.Instant;
 /**
  * Argument: addresses. Each input line is "copy form key payer payee counter amount lifetime
  * milliseconds startDeadlineNanos", and its output line is "copy code detail". It calls the
- * additions of 2.0.0 by reflection, so that it also runs with the client of 1.1.0.
+ * additions of 1.2.0 by reflection, so that it also runs with the client of 1.1.0.
  */
 public class PaymentCopies {
   public static void main(String[] args) throws Exception {

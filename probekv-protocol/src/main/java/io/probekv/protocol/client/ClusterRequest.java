@@ -61,7 +61,7 @@ public sealed interface ClusterRequest extends Request {
   @Tag(38)
   record TrustDisk(int serverId) implements ClusterRequest {}
 
-  /** The {@code accept-loss} of releases before 2.0.0, which is refused. */
+  /** The {@code accept-loss} of releases before 1.2.0, which is refused. */
   @Tag(39)
   record AcceptLoss(
       List<Integer> groupIds,

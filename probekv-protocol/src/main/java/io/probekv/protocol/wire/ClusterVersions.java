@@ -15,8 +15,11 @@ public final class ClusterVersions {
   /** The version of release 1.1.0. */
   public static final int SECOND = 2;
 
-  /** The version of release 2.0.0. */
+  /** The version of release 1.2.0. */
   public static final int THIRD = 3;
+
+  /** The version of release 1.3.0. */
+  public static final int FOURTH = 4;
 
   private ClusterVersions() {}
 
@@ -31,6 +34,6 @@ public final class ClusterVersions {
   }
 
   public static int getNewestSupported() {
-    return THIRD;
+    return FOURTH;
   }
 }
