@@ -40,7 +40,8 @@ public final class LongTurnMonitor {
 
   private void sendNoticeIfDue() {
     boolean isLongTurn =
-        turnKeyCount >= MIN_KEY_COUNT || loop.measureTurnMicros() >= NOTICE_INTERVAL_MICROS;
+        turnKeyCount >= MIN_KEY_COUNT
+            || loop.readMonotonicMicros() - loop.getTurnStartMicros() >= NOTICE_INTERVAL_MICROS;
     if (isLongTurn && loop.readMonotonicMicros() >= nextNoticeMicros) {
       nextNoticeMicros = loop.readMonotonicMicros() + NOTICE_INTERVAL_MICROS;
       sendNotice.run();

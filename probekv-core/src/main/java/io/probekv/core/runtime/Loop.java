@@ -33,15 +33,23 @@ public interface Loop {
     throw new UnsupportedOperationException("this loop has no peers");
   }
 
-  /** Returns a positive time for timeouts, which never decreases. It may be cached for one turn. */
+  /**
+   * Returns a positive time for timeouts, which never decreases. It may be cached for up to one
+   * turn, but is never earlier than the arrival of the input at hand.
+   */
   long getMonotonicMicros();
+
+  /** Returns the time at which the current turn began, which also identifies the turn. */
+  default long getTurnStartMicros() {
+    return getMonotonicMicros();
+  }
 
   /** Like {@link #getMonotonicMicros}, but never cached: a process can pause inside a turn. */
   default long readMonotonicMicros() {
     return getMonotonicMicros();
   }
 
-  /** Returns how far the times that are cached for this turn are behind, as after a pause. */
+  /** Returns how far the cached times are behind, as after a pause. */
   default long measureTurnMicros() {
     return readMonotonicMicros() - getMonotonicMicros();
   }

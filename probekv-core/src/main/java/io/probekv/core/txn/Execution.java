@@ -43,7 +43,7 @@ final class Execution implements IdempotentAttempt.Host {
     this.request = request;
     CommitWindow window = request.window();
     TxnOptions options = request.begin();
-    // A window without a send time counts from the time that the loop has cached for this turn.
+    // A window without a send time counts from the time that the loop has cached.
     deadlineTimestamp =
         window == null
             ? 0

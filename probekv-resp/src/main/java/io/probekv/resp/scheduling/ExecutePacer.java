@@ -44,7 +44,7 @@ final class ExecutePacer {
 
     /** Returns false if the next command must wait. {@code onResumed} then runs 1 ms later. */
     boolean tryStartCommand() {
-      long turnMicros = loop.getMonotonicMicros();
+      long turnMicros = loop.getTurnStartMicros();
       if (turnMicros >= pacedUntilMicros
           || loopCounter.tryIncrement(turnMicros, MAX_COMMANDS_PER_TURN)
           || counter.tryIncrement(turnMicros, GUARANTEED_COMMANDS_PER_TURN)) {

@@ -80,6 +80,7 @@ public abstract class TurnLoop implements Loop, Executor {
   private boolean isPolling;
   private boolean isUrgent;
   private long turnStartNanos;
+  private long cachedNanos;
   private long wallClockMicros;
 
   TurnLoop(
@@ -174,6 +175,12 @@ public abstract class TurnLoop implements Loop, Executor {
 
   @Override
   public long getMonotonicMicros() {
+    beginTurn();
+    return toMonotonicMicros(cachedNanos);
+  }
+
+  @Override
+  public long getTurnStartMicros() {
     beginTurn();
     return toMonotonicMicros(turnStartNanos);
   }
@@ -279,7 +286,7 @@ public abstract class TurnLoop implements Loop, Executor {
     }
     if (pollTimer.isActive() && pollTimer.isDue(System.nanoTime())) {
       pollInput(false);
-      pollTimer.recordPoll(System.nanoTime());
+      pollTimer.recordPoll(cachedNanos);
     }
     if (hasUrgentWork()) {
       runUrgentWork();
@@ -309,10 +316,21 @@ public abstract class TurnLoop implements Loop, Executor {
   /** Reads the clocks, unless this turn already has. Socket handlers call it first. */
   public void beginTurn() {
     if (!isTurnOpen) {
+      refreshClocks();
+    }
+  }
+
+  /**
+   * Reads the clocks. It must run between the read of any input and its handling, because a timeout
+   * would otherwise start before its request has arrived. Every poll ends with it.
+   */
+  public void refreshClocks() {
+    cachedNanos = System.nanoTime();
+    Instant now = Instant.now();
+    wallClockMicros = now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
+    if (!isTurnOpen) {
       isTurnOpen = true;
-      turnStartNanos = System.nanoTime();
-      Instant now = Instant.now();
-      wallClockMicros = now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
+      turnStartNanos = cachedNanos;
     }
   }
 
@@ -392,10 +410,10 @@ public abstract class TurnLoop implements Loop, Executor {
       eventLoop.runNow();
     }
     isPolling = false;
+    refreshClocks();
   }
 
   private void finishTurn() {
-    beginTurn();
     pollTimer.beginTurn(turnStartNanos);
     yieldToUrgentWork();
     runQueuedTasks(inputTasks);

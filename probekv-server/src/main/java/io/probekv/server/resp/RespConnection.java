@@ -105,7 +105,6 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
     if (inputEnded) {
       return;
     }
-    context.beginTurn();
     authentication.checkCertificate();
     unparsedInput.add(input.retain());
     unparsedBytes += input.capacity();
@@ -129,6 +128,8 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   private void recordSocketRead(ByteBuf input) {
+    // The commands run before the poll ends.
+    context.getLoop().refreshClocks();
     long nowMs = context.getLoop().getMonotonicMs();
     lastReadArrivalMs = nowMs - inputBacklog.getUnreadMs(nowMs);
     inputBacklog.recordInput(nowMs, input.readableBytes(), !channel.config().isAutoRead());

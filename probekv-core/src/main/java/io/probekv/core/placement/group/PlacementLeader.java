@@ -102,7 +102,7 @@ public final class PlacementLeader {
         unrecordedGroups.merge(observed.id(), observed, ShardInfo::mergeWith);
       }
     }
-    long turnStartMicros = loop.getMonotonicMicros();
+    long turnStartMicros = loop.getTurnStartMicros();
     if (answerMicrosByServer.put(from, turnStartMicros) == turnStartMicros) {
       return;
     }

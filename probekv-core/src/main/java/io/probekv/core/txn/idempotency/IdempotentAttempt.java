@@ -48,7 +48,7 @@ public final class IdempotentAttempt {
   private final long handle;
   private final TxnOptions options;
   private final RecordTerms terms;
-  private final long startMs;
+  private final long startMicros;
 
   public IdempotentAttempt(
       Loop loop, Host host, long handle, TxnOptions options, RecordTerms terms) {
@@ -57,7 +57,7 @@ public final class IdempotentAttempt {
     this.handle = handle;
     this.options = options;
     this.terms = terms;
-    startMs = loop.getMonotonicMs();
+    startMicros = loop.getMonotonicMicros();
   }
 
   /** Returns the failure of an attempt that came after its window. */
@@ -144,7 +144,7 @@ public final class IdempotentAttempt {
   }
 
   private TxnOptions createFollowUp(long age) {
-    return options.createFollowUp(age, loop.getMonotonicMs() - startMs);
+    return options.createFollowUp(age, (loop.getMonotonicMicros() - startMicros) / 1000);
   }
 
   /**
@@ -196,7 +196,7 @@ public final class IdempotentAttempt {
   private boolean outlivesCopies(long ttlMs, long sentMs) {
     long readMs = Math.min(loop.getMonotonicMs(), sentMs + MAX_REPLY_DELAY_MS);
     return ttlMs == 0
-        || (ttlMs >= terms.minTtlMs() - (readMs - startMs)
+        || (ttlMs >= terms.minTtlMs() - (readMs - startMicros / 1000)
             && ttlMs * 1000 >= options.expiryTimestamp() - loop.getWallClockMicros());
   }
 
