@@ -26,13 +26,10 @@ record ServerAccess(BackupService.Settings settings) {
   private static final int MAX_MESSAGE_LENGTH = 2000;
 
   ClientOptions createClientOptions() {
-    ClientOptions options =
-        ClientOptions.DEFAULT
-            .withThreadCount(2)
-            .withClusterId(ClusterMap.formatClusterId(settings.clusterId()));
-    return settings.tlsDirectory() == null
-        ? options
-        : options.withCredentials(settings.tlsDirectory());
+    return ClientOptions.DEFAULT
+        .withThreadCount(2)
+        .withClusterId(ClusterMap.formatClusterId(settings.clusterId()))
+        .withSslContext(settings.sslContext());
   }
 
   ProbeKvClient connectClient() throws InterruptedException {

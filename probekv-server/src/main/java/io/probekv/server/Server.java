@@ -36,6 +36,7 @@ import io.probekv.server.net.PeerTransport;
 import io.probekv.server.resp.RespPipeline;
 import io.probekv.server.security.AuditFile;
 import io.probekv.server.security.Authenticator;
+import io.probekv.server.security.SourceCredentials;
 import io.probekv.server.standby.StandbyAgent;
 import io.probekv.server.storage.ClockFile;
 import io.probekv.server.storage.DataDirectory;
@@ -52,6 +53,7 @@ import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -265,12 +267,15 @@ public final class Server {
               monitor.checkMembership(map, assignment.serverId());
               openedStorage.getShardSizes().selectShards(map, assignment.serverId());
             });
+    SSLContext clientContext = network.authenticator().createClientContext();
     LocalClient localClient =
-        new LocalClient(
-            settings.advertisedAddress(), assignment.map().clusterId(), settings.tlsDirectory());
+        new LocalClient(settings.advertisedAddress(), assignment.map().clusterId(), clientContext);
     FeedReads feedReads = new FeedReads(localClient);
     StandbyAgent standbyAgent =
-        StandbyAgent.createForServer(localClient, settings.tlsDirectory(), monitor.getMeters());
+        StandbyAgent.createForServer(
+            localClient,
+            new SourceCredentials(settings.tlsDirectory(), clientContext),
+            monitor.getMeters());
     // All nodes exist before any starts, and all have started before any loop ends its turn.
     Phaser barrier = new Phaser(loops.size() + 1);
     for (LoopContext context : loops) {
@@ -309,7 +314,7 @@ public final class Server {
                           assignment.serverId(),
                           settings.advertisedAddress(),
                           assignment.map().clusterId(),
-                          settings.tlsDirectory(),
+                          clientContext,
                           settings.s3Endpoint(),
                           settings.backupKeyFile(),
                           this::sampleQueueingDelayMicros));

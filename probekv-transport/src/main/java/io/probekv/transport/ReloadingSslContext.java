@@ -1,9 +1,8 @@
 package io.probekv.transport;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.List;
+import java.util.function.Supplier;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLContextSpi;
@@ -14,14 +13,18 @@ import javax.net.ssl.SSLSessionContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 
-/**
- * A client's context that uses the current contents of its PEM files for each new connection. While
- * they cannot be loaded, it keeps the previous credentials. Thread-safe.
- */
+/** A client's context that uses the current credentials for each new connection. Thread-safe. */
 public final class ReloadingSslContext extends SSLContext {
-  /** Throws {@link IllegalArgumentException} unless {@code directory} has valid files now. */
+  /**
+   * Follows the PEM files in {@code directory}, and keeps the previous credentials while they
+   * cannot be loaded. Throws {@link IllegalArgumentException} unless they are valid now.
+   */
   public ReloadingSslContext(Path directory) {
-    this(new Delegate(directory));
+    this(ClientCredentials.followFiles(directory, ClientCredentials::loadFrom));
+  }
+
+  public ReloadingSslContext(Supplier<ClientCredentials> getCredentials) {
+    this(new Delegate(getCredentials));
   }
 
   private ReloadingSslContext(Delegate delegate) {
@@ -29,52 +32,19 @@ public final class ReloadingSslContext extends SSLContext {
   }
 
   private static final class Delegate extends SSLContextSpi {
-    private final Path directory;
-    private List<String> contents = List.of();
-    private SSLContext current;
-    private boolean hasCommonKeys;
+    private final Supplier<ClientCredentials> getCredentials;
 
-    Delegate(Path directory) {
-      this.directory = directory;
-      // The contents are read first, so that a change during the load causes another.
-      contents = tryReadContents();
-      current = loadContext();
+    Delegate(Supplier<ClientCredentials> getCredentials) {
+      this.getCredentials = getCredentials;
     }
 
-    synchronized SSLContext getCurrent() {
-      List<String> latest = tryReadContents();
-      if (!latest.equals(contents)) {
-        contents = latest;
-        try {
-          current = loadContext();
-        } catch (IllegalArgumentException incompleteFiles) {
-          // The next change of a file causes another attempt.
-        }
-      }
-      return current;
-    }
-
-    private SSLContext loadContext() {
-      SSLContext loaded = ClientTls.loadContext(directory).context();
-      try {
-        hasCommonKeys = CommonKeys.areUsedBy(directory);
-      } catch (IOException replacedFile) {
-        hasCommonKeys = false;
-      }
-      return loaded;
-    }
-
-    private List<String> tryReadContents() {
-      try {
-        return PemFiles.readContents(directory);
-      } catch (IOException unreadableFile) {
-        return contents;
-      }
+    SSLContext getCurrent() {
+      return getCredentials.get().context();
     }
 
     @Override
     protected void engineInit(KeyManager[] keys, TrustManager[] trust, SecureRandom random) {
-      throw new UnsupportedOperationException("the credentials are those in " + directory);
+      throw new UnsupportedOperationException("the context has its credentials already");
     }
 
     @Override
@@ -93,9 +63,10 @@ public final class ReloadingSslContext extends SSLContext {
     }
 
     @Override
-    protected synchronized SSLEngine engineCreateSSLEngine(String host, int port) {
-      SSLEngine engine = getCurrent().createSSLEngine(host, port);
-      if (hasCommonKeys) {
+    protected SSLEngine engineCreateSSLEngine(String host, int port) {
+      ClientCredentials credentials = getCredentials.get();
+      SSLEngine engine = credentials.context().createSSLEngine(host, port);
+      if (credentials.hasCommonKeys()) {
         SSLParameters parameters = engine.getSSLParameters();
         parameters.setApplicationProtocols(new String[] {CommonKeys.ALPN_NAME});
         engine.setSSLParameters(parameters);

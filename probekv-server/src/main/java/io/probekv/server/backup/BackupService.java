@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ public interface BackupService {
   /**
    * What the service knows of its server.
    *
+   * @param sslContext for its clients of the cluster, or null for plain TCP
    * @param endpoint the only object store that it may use, or null for none
    * @param keyFile null to store backups unencrypted
    * @param getQueueingDelayMicros returns the longest of the loops, on any thread
@@ -26,7 +28,7 @@ public interface BackupService {
       int serverId,
       String address,
       long clusterId,
-      @Nullable Path tlsDirectory,
+      @Nullable SSLContext sslContext,
       @Nullable URI endpoint,
       @Nullable Path keyFile,
       IntSupplier getQueueingDelayMicros) {}

@@ -13,7 +13,9 @@ import io.probekv.core.auth.Role;
 import io.probekv.protocol.Printable;
 import io.probekv.server.loop.FatalErrors;
 import io.probekv.transport.Addresses;
+import io.probekv.transport.ClientCredentials;
 import io.probekv.transport.ConnectionOptions;
+import io.probekv.transport.ReloadingSslContext;
 import io.probekv.transport.TlsHandler;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -179,6 +182,21 @@ public final class Authenticator implements PasswordVerifier {
   /** Returns the context of connections to other servers, or null without TLS. */
   public @Nullable SslContext getDialContext() {
     return watcher == null ? null : getCredentials().dialContext();
+  }
+
+  /**
+   * Returns a context for the server's long-lived clients, or null without TLS. Each connection
+   * uses the credentials that the server has accepted at that time.
+   */
+  public @Nullable SSLContext createClientContext() {
+    return watcher == null
+        ? null
+        : new ReloadingSslContext(
+            () -> {
+              ServerCredentials accepted = getCredentials();
+              return new ClientCredentials(
+                  accepted.clientContext().context(), accepted.hasCommonKeys());
+            });
   }
 
   /** Returns the options for a request to another server, with the current credentials. */

@@ -40,6 +40,7 @@ record ServerCredentials(
     SslContext nativeAcceptContext,
     SslContext dialContext,
     JdkSslContext clientContext,
+    boolean hasCommonKeys,
     List<X509Certificate> chain,
     List<X509Certificate> authorities,
     long expirySeconds) {
@@ -59,12 +60,14 @@ record ServerCredentials(
     JdkSslContext clientContext = ClientTls.loadContext(directory);
     requireMatchingKey(certificateFile, directory.resolve("tls.key"));
     SslContext acceptContext = createAcceptContext(directory, SslProvider.JDK);
-    boolean usesNativeTls = CommonKeys.areUsedBy(directory) && OpenSsl.isAvailable();
+    boolean hasCommonKeys = CommonKeys.areUsedBy(directory);
+    boolean usesNativeTls = hasCommonKeys && OpenSsl.isAvailable();
     return new ServerCredentials(
         acceptContext,
         usesNativeTls ? createAcceptContext(directory, SslProvider.OPENSSL) : acceptContext,
         usesNativeTls ? ClientTls.loadNativeContext(directory) : clientContext,
         clientContext,
+        hasCommonKeys,
         chain,
         authorities,
         expiryMs / 1000);
@@ -155,7 +158,7 @@ record ServerCredentials(
   }
 
   /** A handshake that verifies no certificate still verifies the signatures of the key. */
-  private static void requireMatchingKey(Path certificateFile, Path keyFile) throws IOException {
+  static void requireMatchingKey(Path certificateFile, Path keyFile) throws IOException {
     String failure =
         TrialHandshake.findFailure(
             SslContextBuilder.forClient()

@@ -10,8 +10,7 @@ import io.probekv.core.shard.ShardHost;
 import io.probekv.protocol.control.StandbyControl;
 import io.probekv.protocol.control.StandbyRequest;
 import io.probekv.server.client.LocalClient;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import io.probekv.server.security.SourceCredentials;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StandbyAgent {
   private static final long SCAN_INTERVAL_MS = 200;
-  private static final String SOURCE_DIRECTORY = "source";
 
   /** Opens a client of the primary. */
   public interface SourceConnector {
@@ -60,21 +58,13 @@ public final class StandbyAgent {
         .register(meters);
   }
 
-  /**
-   * Creates the agent of a process. With TLS, it presents to the primary the credentials in {@code
-   * source/} of {@code tlsDirectory}, or without those the server's own.
-   */
+  /** Creates the agent of a process. */
   public static StandbyAgent createForServer(
-      LocalClient localClient, @Nullable Path tlsDirectory, MeterRegistry meters) {
+      LocalClient localClient, SourceCredentials credentials, MeterRegistry meters) {
     return new StandbyAgent(
         localClient::getClientAsync,
         (addresses, clusterId) ->
-            LocalClient.connectAsync(
-                addresses,
-                clusterId,
-                tlsDirectory != null && Files.isDirectory(tlsDirectory.resolve(SOURCE_DIRECTORY))
-                    ? tlsDirectory.resolve(SOURCE_DIRECTORY)
-                    : tlsDirectory),
+            LocalClient.connectAsync(addresses, clusterId, credentials::loadContext),
         meters);
   }
 

@@ -23,6 +23,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.bouncycastle.asn1.DERBitString;
 import org.bouncycastle.asn1.pkcs.PKCSObjectIdentifiers;
@@ -33,6 +34,7 @@ import org.bouncycastle.asn1.x9.ECNamedCurveTable;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,16 +79,7 @@ final class AuthenticatorTest {
   @Test
   void clientUsesRenewedFilesAndKeepsItsCredentialsWhileTheyAreIncomplete() throws IOException {
     SslContext server = ServerCredentials.loadFrom(foreignDirectory).acceptContext();
-    SslContext client =
-        new JdkSslContext(
-            new ReloadingSslContext(directory),
-            true,
-            null,
-            IdentityCipherSuiteFilter.INSTANCE,
-            null,
-            ClientAuth.NONE,
-            null,
-            false);
+    SslContext client = wrapContext(new ReloadingSslContext(directory));
     assertThat(TrialHandshake.findFailure(client, server, "db1")).isNotNull();
 
     copyFiles(foreignDirectory, "ca.crt", "tls.crt", "tls.key");
@@ -94,6 +87,36 @@ final class AuthenticatorTest {
 
     Files.writeString(directory.resolve("tls.key"), "");
     assertThat(TrialHandshake.findFailure(client, server, "db1")).isNull();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void internalClientsNeverUseRefusedFiles(Mistake mistake) throws Exception {
+    SslContext server = ServerCredentials.loadFrom(directory).acceptContext();
+    Authenticator authenticator = loadAsMember();
+    SslContext client = wrapContext(authenticator.createClientContext());
+
+    applyMistake(mistake);
+    reloadFiles(authenticator);
+
+    assertThat(TrialHandshake.findFailure(client, server, "db1")).isNull();
+  }
+
+  @Test
+  void standbyKeepsItsSourceCredentialsUntilTheNewKeyArrives() throws IOException {
+    SslContext primary = ServerCredentials.loadFrom(directory).acceptContext();
+    SslContext foreignPrimary = ServerCredentials.loadFrom(foreignDirectory).acceptContext();
+    Files.createSymbolicLink(root.resolve("source"), directory);
+    SourceCredentials source = new SourceCredentials(root, null);
+    assertThat(TrialHandshake.findFailure(wrapContext(source.loadContext()), primary, "db1"))
+        .isNull();
+
+    copyFiles(foreignDirectory, "ca.crt", "tls.crt");
+    SslContext client = wrapContext(source.loadContext());
+    assertThat(TrialHandshake.findFailure(client, primary, "db1")).isNull();
+
+    copyFiles(foreignDirectory, "tls.key");
+    assertThat(TrialHandshake.findFailure(client, foreignPrimary, "db1")).isNull();
   }
 
   @Test
@@ -287,6 +310,18 @@ final class AuthenticatorTest {
       case EMPTY_CERTIFICATE -> Files.writeString(directory.resolve("tls.crt"), "");
       case MISSING_USER_FILE -> Files.delete(directory.resolve("users.txt"));
     }
+  }
+
+  private static SslContext wrapContext(@Nullable SSLContext context) {
+    return new JdkSslContext(
+        context,
+        true,
+        null,
+        IdentityCipherSuiteFilter.INSTANCE,
+        null,
+        ClientAuth.NONE,
+        null,
+        false);
   }
 
   private void copyFiles(Path source, String... names) throws IOException {
