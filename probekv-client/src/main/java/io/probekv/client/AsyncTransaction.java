@@ -5,6 +5,7 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.Operation;
+import io.probekv.protocol.ReadScope;
 import io.probekv.protocol.RequestException;
 import io.probekv.protocol.ScanBounds;
 import io.probekv.protocol.SlotCursor;
@@ -181,8 +182,12 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
     return attempt.getCommitTimestamp();
   }
 
-  private static ScanPage toScanPage(TxnReply.Page page) {
-    return new ScanPage(page.entries(), page.nextCursor(), page.snapshotTimestamp());
+  private ScanPage toScanPage(TxnReply.Page page) {
+    return new ScanPage(
+        page.entries(),
+        page.nextCursor(),
+        page.snapshotTimestamp(),
+        new ReadScope(attempt.getEpochId(), page.keyFilterId()));
   }
 
   @Override

@@ -86,6 +86,11 @@ final class TransactionAttempt implements ClientLoop.ErrorHandler {
     return retries.getRemainingMs(loop.getNowMicros());
   }
 
+  /** Returns the latest cluster epoch from which the client has had a reply. */
+  long getEpochId() {
+    return loop.getRoutingTable().getKnownEpoch().getId();
+  }
+
   /** Runs {@code task} once the attempt has ended. Must be called at most once, on the loop. */
   void runWhenEnded(Runnable task, ClientLoop.ErrorHandler handler) {
     if (outcome.isDone()) {

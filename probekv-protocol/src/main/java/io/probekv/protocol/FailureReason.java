@@ -23,6 +23,10 @@ public enum FailureReason {
   FOREIGN_TOKEN(30),
   /** A shard no longer has the backup's lease on the change feed. */
   FEED_LEASE_ENDED(7),
+  /** The cluster's epoch is not that of the consumer's {@link ReadScope}. */
+  EPOCH_CHANGED(40),
+  /** The user's key patterns are not those of the consumer's {@link ReadScope}. */
+  KEY_FILTER_CHANGED(41),
   /** {@code UNAVAILABLE} from a standby, a fenced primary, or keys that are being restored. */
   WRITES_DISABLED(21),
   /** A direct lock request has waited for its key, and must be repeated through the coordinator. */

@@ -1,6 +1,8 @@
 package io.probekv.client.feed;
 
+import io.probekv.protocol.ReadScope;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a cluster's change feed.
@@ -10,6 +12,7 @@ import java.time.Duration;
  * @param startTimestamp the feed has every commit after it
  * @param resolvedTimestamp no further commit will appear at or before it
  * @param storedBytes the size of one copy of the feed
+ * @param scope null before cluster version 4
  */
 public record FeedSummary(
     Duration retention,
@@ -17,4 +20,5 @@ public record FeedSummary(
     int leaseCount,
     long startTimestamp,
     long resolvedTimestamp,
-    long storedBytes) {}
+    long storedBytes,
+    @Nullable ReadScope scope) {}

@@ -224,8 +224,13 @@ final class FeedFetcher {
     }
   }
 
-  private void addResult(ShardStream shard, FeedReply.Result result) {
+  private void addResult(ShardStream shard, FeedReply.Result received) {
     int creditBytes = computeCreditBytes(shard);
+    FeedReply.Result result = deferLargeEntry(shard, received, creditBytes);
+    if (result.isTruncated() && !received.isTruncated()) {
+      // The rest of the stream would continue after the discarded entry.
+      shard.request = null;
+    }
     long pageBytes = result.page() == null ? 0 : result.page().computeSizeBytes();
     boolean isLarge = pageBytes > 0 && shard.getQueuedBytes() + pageBytes > 2L * creditBytes;
     if (isLarge && !receiver.admitLargePage(pageBytes)) {
@@ -240,6 +245,24 @@ final class FeedFetcher {
               Math.max(0, poolBytes - totalExtraCreditBytes)));
     }
     receiver.onResult(shard, result);
+  }
+
+  /**
+   * Does what {@link FeedRequest.Read#defersLargeEntries} asks of the shard, because a cluster of
+   * version 3 ignores that.
+   */
+  private FeedReply.Result deferLargeEntry(
+      ShardStream shard, FeedReply.Result result, int creditBytes) {
+    FeedReply.Page page = result.page();
+    if (page == null || page.computeSizeBytes() <= 2L * creditBytes) {
+      return result;
+    }
+    FeedPosition previous = FeedPosition.createAfter(page.listEntries().get(0).timestamp() - 1);
+    if (previous.timestamp() <= receiver.getDeliveredTimestamp()) {
+      return result;
+    }
+    FeedPosition end = previous.compareTo(shard.position) > 0 ? previous : shard.position;
+    return new FeedReply.Result(result.status(), new FeedReply.Page(List.of(), end, null));
   }
 
   private void returnUnusedCredit(ShardStream shard) {

@@ -8,6 +8,7 @@ import io.probekv.client.feed.FeedOptions;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.ReadScope;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.feed.FeedEntry;
@@ -159,7 +160,7 @@ final class FeedMerger implements FeedFetcher.Receiver {
     } else if (transport.getNowMicros() < pollDeadlineMicros) {
       return;
     }
-    cursor = new FeedCursor(cursor.clusterId(), timestamp);
+    cursor = cursor.withTimestamp(timestamp);
     pendingPoll = null;
     List<FeedEntry> entries = new ArrayList<>();
     awaitedCount = 0;
@@ -218,7 +219,7 @@ final class FeedMerger implements FeedFetcher.Receiver {
         savedTimestamp,
         /* acceptsEncodedEntries= */ true,
         cursor.timestamp(),
-        /* defersLargeEntries= */ largePageLimit != null);
+        /* defersLargeEntries= */ true);
   }
 
   @Override
@@ -233,6 +234,15 @@ final class FeedMerger implements FeedFetcher.Receiver {
   public void onResult(ShardStream stream, FeedReply.Result result) {
     FeedStatus status = result.status();
     FeedPosition position = stream.position;
+    RuntimeException scopeChange =
+        cursor.findScopeChange(new ReadScope(transport.getEpochId(), status.keyFilterId()));
+    if (scopeChange != null) {
+      stop(scopeChange);
+      return;
+    }
+    if (cursor.scope() == null) {
+      cursor = cursor.withScope(status.findScope(transport.getEpochId()));
+    }
     if (result.page() == null) {
       stop(explainRefusal(status, position.getCompleteTimestamp()));
       return;
@@ -240,8 +250,8 @@ final class FeedMerger implements FeedFetcher.Receiver {
     boolean wasBlocking = position.getCompleteTimestamp() <= cursor.timestamp();
     awaitedCount -= countIfAwaited(stream);
     stream.addPage(result.page());
-    stream.awaitsCursor =
-        largePageLimit != null && stream.isBehind && result.page().computeSizeBytes() == 0;
+    boolean hadDeferredEntry = stream.awaitsCursor;
+    stream.awaitsCursor = stream.isBehind && result.page().computeSizeBytes() == 0;
     awaitedCount += countIfAwaited(stream);
     if (status.endSlot() < Key.SLOT_COUNT && !streamsByFirstSlot.containsKey(status.endSlot())) {
       ShardStream child = new ShardStream(status.endSlot(), position);
@@ -249,7 +259,7 @@ final class FeedMerger implements FeedFetcher.Receiver {
       awaitedCount += countIfAwaited(child);
       fetcher.pollShard(child);
     }
-    if (awaitedCount == 0 || (stream.isBehind && wasBlocking)) {
+    if (awaitedCount == 0 || ((stream.isBehind || hadDeferredEntry) && wasBlocking)) {
       deliverBatch();
     }
   }

@@ -38,9 +38,9 @@ public final class MergedSubscription implements Subscription {
   }
 
   /**
-   * With a {@code largePageLimit}, the shards send a page that exceeds its credit only when it is
-   * the next to be delivered. The limit gets its size, on the client's loop. If it returns false,
-   * the subscription fails with {@code OVERLOADED}.
+   * A page that exceeds its shard's credit is taken only when it is the next to be delivered.
+   * {@code largePageLimit} gets its size, on the client's loop. If it returns false, the
+   * subscription fails with {@code OVERLOADED}.
    */
   public static CompletableFuture<Subscription> open(
       FeedTransport transport, FeedOptions options, @Nullable LongPredicate largePageLimit) {
@@ -57,7 +57,7 @@ public final class MergedSubscription implements Subscription {
                 return new MergedSubscription(
                     transport,
                     options,
-                    new FeedCursor(clusterId, summary.resolvedTimestamp()),
+                    new FeedCursor(clusterId, summary.resolvedTimestamp(), summary.scope()),
                     largePageLimit);
               });
     }

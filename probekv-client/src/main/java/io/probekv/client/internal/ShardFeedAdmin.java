@@ -66,8 +66,7 @@ public final class ShardFeedAdmin implements FeedAdmin {
 
   @Override
   public CompletableFuture<FeedSummary> fetchSummaryAsync() {
-    return sendToAllShards(new FeedRequest.GetStatus())
-        .thenApply(ShardFeedAdmin::summarizeStatuses);
+    return sendToAllShards(new FeedRequest.GetStatus()).thenApply(this::summarizeStatuses);
   }
 
   /**
@@ -110,13 +109,14 @@ public final class ShardFeedAdmin implements FeedAdmin {
         .thenCompose(next -> awaitStart(next, deadlineMicros));
   }
 
-  private static FeedSummary summarizeStatuses(List<FeedStatus> statuses) {
+  private FeedSummary summarizeStatuses(List<FeedStatus> statuses) {
     return new FeedSummary(
         Duration.ofMillis(statuses.stream().mapToLong(FeedStatus::retentionMs).min().orElseThrow()),
         statuses.stream().allMatch(FeedStatus::isRecording),
         statuses.stream().mapToInt(FeedStatus::leaseCount).max().orElseThrow(),
         statuses.stream().mapToLong(FeedStatus::startTimestamp).max().orElseThrow(),
         statuses.stream().mapToLong(FeedStatus::resolvedTimestamp).min().orElseThrow(),
-        statuses.stream().mapToLong(FeedStatus::storedBytes).sum());
+        statuses.stream().mapToLong(FeedStatus::storedBytes).sum(),
+        statuses.get(0).findScope(transport.getEpochId()));
   }
 }

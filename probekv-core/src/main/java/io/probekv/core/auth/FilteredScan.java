@@ -27,7 +27,7 @@ final class FilteredScan {
 
   private static final int MIN_CONTINUATION_COUNT = 4;
 
-  private final KeyPatterns keys;
+  private final UserKeyFilter keys;
   private final RandomGenerator random;
   private final TxnRequest.Scan scan;
   private final TxnRequest.@Nullable LongScan longScan;
@@ -36,7 +36,7 @@ final class FilteredScan {
   private int remainingContinuationCount;
 
   FilteredScan(
-      KeyPatterns keys,
+      UserKeyFilter keys,
       TxnRequest.Scan scan,
       TxnRequest.@Nullable LongScan longScan,
       RandomGenerator random) {
@@ -50,7 +50,7 @@ final class FilteredScan {
   /** Returns the user's page, or null if it needs the reply to {@link #createContinuation}. */
   TxnReply.@Nullable Page addPage(TxnReply.Page page) {
     for (ScanEntry entry : page.entries()) {
-      if (keys.allows(entry.key())) {
+      if (keys.selectsKey(entry.key())) {
         entries.add(entry);
         entryBytes += entry.key().getBytes().length + entry.value().length;
         if (entries.size() >= scan.limit() || entryBytes >= MAX_PAGE_BYTES) {
@@ -100,6 +100,7 @@ final class FilteredScan {
         cursor != null && SlotCursor.isLimited(scan.cursor())
             ? SlotCursor.addLimit(cursor, scan.getEndSlot())
             : cursor,
-        lastPage.snapshotTimestamp());
+        lastPage.snapshotTimestamp(),
+        keys.getId());
   }
 }

@@ -36,6 +36,7 @@ public final class ReplyFilter {
 
   private final String user;
   private final KeyPatterns keys;
+  private final UserKeyFilter keyFilter;
   private final RandomGenerator random;
   private final ScanSender scanSender;
   private final Map<Long, FilteredScan> scansByRequestId = new HashMap<>();
@@ -44,14 +45,16 @@ public final class ReplyFilter {
     this.random = random;
     user = grant.user();
     keys = grant.keys();
+    keyFilter = new UserKeyFilter(keys);
     this.scanSender = scanSender;
   }
 
   public void recordRequest(long requestId, Request request) {
     if (request instanceof TxnRequest.Scan scan) {
-      scansByRequestId.put(requestId, new FilteredScan(keys, scan, null, random));
+      scansByRequestId.put(requestId, new FilteredScan(keyFilter, scan, null, random));
     } else if (request instanceof TxnRequest.LongScan longScan) {
-      scansByRequestId.put(requestId, new FilteredScan(keys, longScan.scan(), longScan, random));
+      scansByRequestId.put(
+          requestId, new FilteredScan(keyFilter, longScan.scan(), longScan, random));
     }
   }
 
@@ -114,9 +117,12 @@ public final class ReplyFilter {
   }
 
   private FeedReply filterFeed(FeedReply reply) {
-    return reply instanceof FeedReply.Result result && result.page() != null
-        ? new FeedReply.Result(result.status(), result.page().selectKeys(keys::allows))
-        : reply;
+    if (!(reply instanceof FeedReply.Result result)) {
+      return reply;
+    }
+    return new FeedReply.Result(
+        result.status().withScope(result.status().clusterVersion(), keyFilter.getId()),
+        result.page() == null ? null : result.page().selectKeys(keyFilter::selectsKey));
   }
 
   private Reply filterReport(InspectReply report) {

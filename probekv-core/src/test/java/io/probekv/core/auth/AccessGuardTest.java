@@ -9,11 +9,14 @@ import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.LockReport;
 import io.probekv.protocol.LockWaitReport;
+import io.probekv.protocol.ReadScope;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.SlowAttempt;
 import io.probekv.protocol.TransactionReport;
 import io.probekv.protocol.TxnId;
+import io.probekv.protocol.Write;
 import io.probekv.protocol.client.AttemptIdentity;
+import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.DirectGrant;
 import io.probekv.protocol.client.InspectReply;
@@ -22,7 +25,12 @@ import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.control.WriteMode;
+import io.probekv.protocol.feed.FeedEntry;
+import io.probekv.protocol.feed.FeedPosition;
+import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
+import io.probekv.protocol.feed.FeedStatus;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
@@ -77,6 +85,35 @@ class AccessGuardTest {
             filter.filterReply(
                 1, new TxnReply.Page(List.of(new ScanEntry(SECRET, new byte[0], 0)), null, 1)))
         .isInstanceOf(Reply.Failure.class);
+  }
+
+  @Test
+  void pagesNameTheirKeyFilterAndKeepTheMarkerOfARestore() {
+    Key marker = Key.of(WriteMode.RESTORE_MARKER_PREFIX + "1");
+    long keyFilterId = new UserKeyFilter(guard.getGrant().keys()).getId();
+    List<Key> keys = List.of(SECRET, marker);
+    filter.recordRequest(1, new TxnRequest.Scan(1, null, Key.of(""), new byte[0], 10));
+    List<ScanEntry> entries = keys.stream().map(key -> new ScanEntry(key, new byte[0], 0)).toList();
+    FeedEntry commit =
+        FeedEntry.ofWrites(1, TXN_ID, keys.stream().<Write>map(Write.Delete::new).toList());
+    FeedReply unfiltered =
+        new FeedReply.Result(
+            new FeedStatus(1, 1, 0, 0, 1, 0),
+            new FeedReply.Page(List.of(commit), FeedPosition.createAfter(1), null));
+
+    var page = (TxnReply.Page) filter.filterReply(1, new TxnReply.Page(entries, null, 1));
+    var feed = (ClusterReply.Feed) filter.filterReply(2, new ClusterReply.Feed(unfiltered));
+
+    FeedReply.Result result = (FeedReply.Result) feed.reply();
+    assertThat(keyFilterId)
+        .isEqualTo(page.keyFilterId())
+        .isEqualTo(result.status().keyFilterId())
+        .isNotIn(
+            ReadScope.NO_KEY_FILTER, new UserKeyFilter(KeyPatterns.parseList("own*,a")).getId());
+    assertThat(page.entries()).map(ScanEntry::key).containsExactly(marker);
+    assertThat(((FeedEntry.Writes) result.page().listEntries().get(0).decodeContent()).writes())
+        .map(Write::key)
+        .containsExactly(marker);
   }
 
   @Test

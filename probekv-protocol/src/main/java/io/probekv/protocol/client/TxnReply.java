@@ -1,5 +1,6 @@
 package io.probekv.protocol.client;
 
+import io.probekv.protocol.ReadScope;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.feed.WallClockSample;
@@ -78,10 +79,20 @@ public sealed interface TxnReply extends Reply {
   /**
    * One page of a scan. It may be short or empty; the scan has ended when {@code nextCursor} is
    * null.
+   *
+   * @param keyFilterId that of the page's {@link ReadScope}
    */
   @Tag(3)
-  record Page(List<ScanEntry> entries, byte @Nullable [] nextCursor, long snapshotTimestamp)
-      implements TxnReply {}
+  record Page(
+      List<ScanEntry> entries,
+      byte @Nullable [] nextCursor,
+      long snapshotTimestamp,
+      @Since(value = ClusterVersions.FOURTH, ignorable = true) long keyFilterId)
+      implements TxnReply {
+    public Page(List<ScanEntry> entries, byte @Nullable [] nextCursor, long snapshotTimestamp) {
+      this(entries, nextCursor, snapshotTimestamp, ReadScope.NO_KEY_FILTER);
+    }
+  }
 
   /**
    * The server's number of event loops. A shard is on the loop of its id modulo {@code loopCount}.

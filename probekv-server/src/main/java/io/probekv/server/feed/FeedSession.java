@@ -1,11 +1,14 @@
 package io.probekv.server.feed;
 
+import io.probekv.client.ProbeKvException;
 import io.probekv.client.feed.FeedBatch;
 import io.probekv.client.feed.FeedCommit;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.feed.Subscription;
 import io.probekv.client.internal.MergedSubscription;
 import io.probekv.core.auth.KeyPatterns;
+import io.probekv.core.auth.UserKeyFilter;
+import io.probekv.protocol.ReadScope;
 import io.probekv.protocol.feed.FeedFilter;
 import io.probekv.resp.attempt.ClientIdentity;
 import io.probekv.resp.codec.RespValue;
@@ -30,13 +33,14 @@ final class FeedSession {
   final MergedSubscription subscription;
   private final FeedFilter filter;
   private final KeyPatterns keys;
+  private final UserKeyFilter keyFilter;
   private final LargePageBudget.Share largePages;
 
-  /** The commits after {@link #cursor} and up to {@link #resolvedTimestamp}. */
+  /** The commits after {@link #cursor} and up to {@link #resolvedCursor}. */
   private final ArrayDeque<FeedCommit> commits = new ArrayDeque<>();
 
   private FeedCursor cursor;
-  private long resolvedTimestamp;
+  private FeedCursor resolvedCursor;
   private boolean hasLastBatch;
   private boolean hasReplied;
 
@@ -51,8 +55,31 @@ final class FeedSession {
     this.subscription = (MergedSubscription) subscription;
     this.filter = filter;
     keys = client.keys();
-    cursor = subscription.getStartCursor();
-    resolvedTimestamp = cursor.timestamp();
+    keyFilter = new UserKeyFilter(keys);
+    cursor = addKeyFilter(subscription.getStartCursor());
+    resolvedCursor = cursor;
+  }
+
+  /**
+   * Returns the cursor for the server's own subscription, which has all keys. Throws if {@code
+   * client} had other key patterns at {@code userCursor}.
+   */
+  static FeedCursor removeKeyFilter(FeedCursor userCursor, ClientIdentity client) {
+    ReadScope scope = userCursor.scope();
+    if (scope == null) {
+      return userCursor;
+    }
+    ProbeKvException change =
+        userCursor.findScopeChange(scope.withKeyFilterId(new UserKeyFilter(client.keys()).getId()));
+    if (change != null) {
+      throw change;
+    }
+    return userCursor.withScope(scope.withKeyFilterId(ReadScope.NO_KEY_FILTER));
+  }
+
+  private FeedCursor addKeyFilter(FeedCursor serverCursor) {
+    ReadScope scope = serverCursor.scope();
+    return serverCursor.withScope(scope == null ? null : scope.withKeyFilterId(keyFilter.getId()));
   }
 
   boolean canContinue(ClientIdentity client, FeedFilter otherFilter, FeedCursor otherCursor) {
@@ -78,7 +105,7 @@ final class FeedSession {
   }
 
   long getResolvedTimestamp() {
-    return resolvedTimestamp;
+    return resolvedCursor.timestamp();
   }
 
   /** Returns a future that completes on {@code executor} once the next batch has been added. */
@@ -93,12 +120,12 @@ final class FeedSession {
     for (FeedCommit commit : batch.listCommits()) {
       hasLastBatch = hasLastBatch || largePages.hasBytes();
 
-      commit.writes().removeIf(write -> !keys.allows(write.key()));
+      commit.writes().removeIf(write -> !keyFilter.selectsKey(write.key()));
       if (!commit.writes().isEmpty()) {
         commits.add(commit);
       }
     }
-    resolvedTimestamp = batch.getResolvedTimestamp();
+    resolvedCursor = addKeyFilter(FeedCursor.parseText(batch.getCursor()));
   }
 
   /**
@@ -122,9 +149,9 @@ final class FeedSession {
       }
     }
     cursor =
-        new FeedCursor(
-            cursor.clusterId(),
-            commits.isEmpty() ? resolvedTimestamp : commits.element().timestamp() - 1);
+        commits.isEmpty()
+            ? resolvedCursor
+            : resolvedCursor.withTimestamp(commits.element().timestamp() - 1);
     return new RespValue.Aggregate(
         List.of(RespValue.encodeText(cursor.toString()), new RespValue.Aggregate(lines)));
   }

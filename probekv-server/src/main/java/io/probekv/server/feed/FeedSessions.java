@@ -57,6 +57,7 @@ final class FeedSessions {
         return CompletableFuture.completedFuture(session);
       }
     }
+    FeedCursor serverCursor = cursor == null ? null : FeedSession.removeKeyFilter(cursor, client);
     makeRoom(localClient.getClusterMap().shards().size());
     FeedFilter filter = read.filter();
     LargePageBudget.Share share = largePages.new Share();
@@ -64,7 +65,7 @@ final class FeedSessions {
         MergedSubscription.open(
             ShardControl.of(localClient).getTransport(),
             new FeedOptions(
-                cursor,
+                serverCursor,
                 filter.prefix(),
                 filter.partitionIndex(),
                 filter.partitionCount(),

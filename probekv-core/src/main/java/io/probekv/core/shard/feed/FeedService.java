@@ -10,6 +10,7 @@ import io.probekv.core.shard.state.ShardState;
 import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.ReadScope;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.ClusterReply;
@@ -394,7 +395,10 @@ public final class FeedService implements LeaderComponent {
     }
   }
 
-  private static Reply createReply(FeedStatus status, FeedReply.@Nullable Page page) {
-    return new ClusterReply.Feed(new FeedReply.Result(status, page));
+  private Reply createReply(FeedStatus status, FeedReply.@Nullable Page page) {
+    return new ClusterReply.Feed(
+        new FeedReply.Result(
+            status.withScope(environment.clusterVersion.getAsInt(), ReadScope.NO_KEY_FILTER),
+            page));
   }
 }
