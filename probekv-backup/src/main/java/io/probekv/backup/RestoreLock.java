@@ -7,7 +7,9 @@ import io.probekv.protocol.backup.RangeTask;
 import io.probekv.protocol.control.ShardRequest;
 import io.probekv.protocol.control.ShardResult;
 import io.probekv.protocol.control.WriteMode;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.Since;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -43,7 +45,7 @@ final class RestoreLock {
    * The detail of the write mode.
    *
    * @param startTimestamp the earlier of the target's time and the wall clock, before the first
-   *     load
+   *     load; 0 if release 1.2.0 has started the restore
    * @param jobId 0 if a command runs the restore
    * @param epochId the cluster's when the ranges were loaded; an accepted loss may undo that
    * @param loadedRanges a {@link BitSet}, which only the first shard keeps current
@@ -51,7 +53,7 @@ final class RestoreLock {
   record Progress(
       BackupBlock.Header backup,
       long timestamp,
-      long startTimestamp,
+      @Since(value = ClusterVersions.FOURTH, ignorable = true) long startTimestamp,
       long jobId,
       Phase phase,
       long epochId,
@@ -218,6 +220,13 @@ final class RestoreLock {
     requireOwn(listModes(shards.sendToAll(new ShardRequest.GetState(), QUERY_TIMEOUT)));
   }
 
+  /** Returns whether this run can load {@code key}. Throws if another run has taken over. */
+  boolean coversKey(Key key) throws IOException {
+    List<WriteMode> modes = listModes(shards.sendToAll(new ShardRequest.GetState(), QUERY_TIMEOUT));
+    requireOwn(modes);
+    return modes.stream().allMatch(mode -> mode.coversKey(key));
+  }
+
   private List<WriteMode> replaceOwners(List<WriteMode> modes) throws IOException {
     List<WriteMode> newModes = modes;
     for (long replacedId :
@@ -244,7 +253,8 @@ final class RestoreLock {
             : WriteMode.Kind.READ_WRITE,
         ownerId,
         prefix,
-        "restore:" + Base64.getEncoder().encodeToString(CODEC.encode(current)));
+        "restore:" + Base64.getEncoder().encodeToString(CODEC.encode(current)),
+        /* coversMarkers= */ true);
   }
 
   private boolean isOwn(WriteMode mode) {

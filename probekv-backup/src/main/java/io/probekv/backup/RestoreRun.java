@@ -3,6 +3,7 @@ package io.probekv.backup;
 import io.probekv.client.ClientOptions;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.ProbeKvException;
+import io.probekv.client.TransactionOptions;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.internal.ShardControl;
 import io.probekv.protocol.Key;
@@ -191,6 +192,12 @@ public final class RestoreRun {
   }
 
   private void writeMarker(RestoreLock lock, Write write) throws IOException {
+    if (!lock.coversKey(write.key())) {
+      // Before cluster version 4, a mode with a prefix covers no marker.
+      client.runTransactionWithoutResult(
+          TransactionOptions.DEFAULT.withIdempotent(true), transaction -> transaction.write(write));
+      return;
+    }
     SlotRanges.awaitValue(
         ShardControl.of(client)
             .loadWrites(

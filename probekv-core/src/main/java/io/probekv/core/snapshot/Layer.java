@@ -2,21 +2,23 @@ package io.probekv.core.snapshot;
 
 import io.probekv.core.expiry.ExpiryCutoff;
 import io.probekv.core.storage.StoreKeys;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The values that one replica had at {@code timestamp}, and replaced before the next snapshot.
  *
  * @param partition the store's partition that has them. Each replica chooses its own.
- * @param isNamed false for a layer of scans, which may be wrong for their private keys
+ * @param isForScans whether it is a layer of scans, which may be wrong for their private keys
  * @param isDropped whether no snapshot has {@code timestamp} any more. It then gets no new values.
  * @param cutoff the one in force at {@code timestamp}, or null while that is the latest
  */
 public record Layer(
     int partition,
     @Fixed long timestamp,
-    boolean isNamed,
+    @Since(ClusterVersions.FOURTH) boolean isForScans,
     boolean isDropped,
     @Nullable ExpiryCutoff cutoff,
     long storedBytes) {
@@ -32,15 +34,19 @@ public record Layer(
     return cutoff != null && expiry > cutoff.computeExpiredTime();
   }
 
+  boolean isNamed() {
+    return !isForScans;
+  }
+
   Layer markDropped() {
-    return new Layer(partition, timestamp, isNamed, true, cutoff, storedBytes);
+    return new Layer(partition, timestamp, isForScans, true, cutoff, storedBytes);
   }
 
   Layer withCutoff(ExpiryCutoff newCutoff) {
-    return new Layer(partition, timestamp, isNamed, isDropped, newCutoff, storedBytes);
+    return new Layer(partition, timestamp, isForScans, isDropped, newCutoff, storedBytes);
   }
 
   Layer withStoredBytes(long byteCount) {
-    return new Layer(partition, timestamp, isNamed, isDropped, cutoff, byteCount);
+    return new Layer(partition, timestamp, isForScans, isDropped, cutoff, byteCount);
   }
 }

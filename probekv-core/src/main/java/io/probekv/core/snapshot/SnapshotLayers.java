@@ -218,7 +218,8 @@ public final class SnapshotLayers {
 
   private void addLayer(long timestamp, boolean isNamed) {
     long freeMask = ~computeMask(layers.stream()) & -1L << StoreKeys.FIRST_LAYER_PARTITION;
-    layers.add(new Layer(Long.numberOfTrailingZeros(freeMask), timestamp, isNamed, false, null, 0));
+    layers.add(
+        new Layer(Long.numberOfTrailingZeros(freeMask), timestamp, !isNamed, false, null, 0));
     layers.sort(Comparator.comparingLong(Layer::timestamp));
     hasUnstoredState = true;
     updateTimestamps();

@@ -1,6 +1,8 @@
 package io.probekv.protocol.cluster;
 
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -11,9 +13,13 @@ import java.util.List;
  * @param id the epoch's number in the high 16 bits, and 48 random bits
  * @param groups the resumed groups, in the epoch's first term. Any log from an earlier term whose
  *     first slot is in their ranges is lost.
- * @param mapVersion the newest version of the servers' maps when the loss was accepted
+ * @param mapVersion the newest version of the servers' maps when the loss was accepted, or 0 before
+ *     cluster version 4
  */
-public record ClusterEpoch(@Fixed long id, List<ShardInfo> groups, long mapVersion) {
+public record ClusterEpoch(
+    @Fixed long id,
+    List<ShardInfo> groups,
+    @Since(value = ClusterVersions.FOURTH, ignorable = true) long mapVersion) {
   /** The terms of one epoch. A resumed group continues in the first of them. */
   public static final long TERM_COUNT = 1_000_000;
 

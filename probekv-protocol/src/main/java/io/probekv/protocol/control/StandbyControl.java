@@ -1,6 +1,8 @@
 package io.probekv.protocol.control;
 
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +54,10 @@ public record StandbyControl(
    * @param source lists addresses of the primary
    * @param proposedSource replaces {@code source} once the primary has answered there; or is empty
    */
-  public record Settings(String source, Goal goal, String proposedSource) {
+  public record Settings(
+      String source,
+      Goal goal,
+      @Since(value = ClusterVersions.FOURTH, ignorable = true) String proposedSource) {
     public Settings(String source, Goal goal) {
       this(source, goal, "");
     }

@@ -2,7 +2,9 @@ package io.probekv.protocol.control;
 
 import io.probekv.protocol.Key;
 import io.probekv.protocol.KeyView;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 
 /**
  * Whether a shard accepts transactions that lock or write. The shard's log decides it, and the
@@ -12,8 +14,19 @@ import io.probekv.protocol.wire.Fixed;
  *     can set no other kind, so its delayed requests have no effect.
  * @param prefix the mode applies to the keys that start with it; see {@link #coversKey}
  * @param detail the owner's own description
+ * @param coversMarkers whether it also applies to {@link #RESTORE_MARKER_PREFIX}. A restore of
+ *     release 1.2.0 writes a marker outside its prefix in a transaction.
  */
-public record WriteMode(Kind kind, @Fixed long ownerId, Key prefix, String detail) {
+public record WriteMode(
+    Kind kind,
+    @Fixed long ownerId,
+    Key prefix,
+    String detail,
+    @Since(value = ClusterVersions.FOURTH, ignorable = true) boolean coversMarkers) {
+  public WriteMode(Kind kind, long ownerId, Key prefix, String detail) {
+    this(kind, ownerId, prefix, detail, false);
+  }
+
   /** Why writes are refused. */
   public enum Kind {
     READ_WRITE,
@@ -40,7 +53,7 @@ public record WriteMode(Kind kind, @Fixed long ownerId, Key prefix, String detai
 
   /** Returns whether {@code key} has the prefix, or is a marker, which every restore writes. */
   public boolean coversKey(KeyView key) {
-    return key.hasPrefix(prefix) || key.hasPrefix(RESTORE_MARKER_PREFIX);
+    return key.hasPrefix(prefix) || (coversMarkers && key.hasPrefix(RESTORE_MARKER_PREFIX));
   }
 
   /** Returns whether {@code next} may replace this mode; see {@link ShardRequest.SetWriteMode}. */

@@ -57,7 +57,7 @@ public sealed interface FeedRequest {
       @Since(value = ClusterVersions.THIRD, ignorable = true) long savedTimestamp,
       @Since(value = ClusterVersions.THIRD, ignorable = true) boolean acceptsEncodedEntries,
       @Since(value = ClusterVersions.THIRD, ignorable = true) long deliveredTimestamp,
-      @Since(value = ClusterVersions.THIRD, ignorable = true) boolean defersLargeEntries)
+      @Since(value = ClusterVersions.FOURTH, ignorable = true) boolean defersLargeEntries)
       implements FeedRequest {
     public Read(long leaseId, FeedPosition after, FeedFilter filter, int maxBytes) {
       this(leaseId, after, filter, maxBytes, false, 0, false, 0, false);

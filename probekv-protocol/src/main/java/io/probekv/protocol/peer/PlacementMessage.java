@@ -182,7 +182,7 @@ public sealed interface PlacementMessage extends PeerMessage {
    * @param minTimeMicros the least time that the cluster may start with, as far as the sender knows
    * @param isWaiting whether a receiver that ignores {@code report} must not count this reading
    * @param report null if {@code isSet}, in a new cluster, or from a server of release 1.1.0
-   * @param validity null from a server of release 1.1.0
+   * @param validity null from a server of release 1.2.0
    */
   @Tag(172)
   record ClockReading(
@@ -192,7 +192,7 @@ public sealed interface PlacementMessage extends PeerMessage {
       @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) long minTimeMicros,
       @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) boolean isWaiting,
       @Since(value = ClusterVersions.THIRD, ignorable = true) @Nullable StartupReport report,
-      @Since(value = ClusterVersions.THIRD, ignorable = true) @Nullable TimeValidity validity)
+      @Since(value = ClusterVersions.FOURTH, ignorable = true) @Nullable TimeValidity validity)
       implements PlacementMessage {
     public ClockReading(long timeMicros, boolean isSet, boolean requestsReply) {
       this(timeMicros, isSet, requestsReply, 0, false, null, null);

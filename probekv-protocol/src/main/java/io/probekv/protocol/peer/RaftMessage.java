@@ -122,6 +122,8 @@ public sealed interface RaftMessage extends PeerMessage {
    * The receiver's log durably matches the sender's up to {@code matchIndex}.
    *
    * @param isRefusingEntries the receiver has dropped entries, and still has no room for them
+   * @param requiresLeaderSync an {@link Exclusion} binds the receiver, so {@code matchIndex} counts
+   *     only as far as the leader has synced its own log
    */
   @Tag(2)
   record AppendAccepted(
@@ -130,8 +132,19 @@ public sealed interface RaftMessage extends PeerMessage {
       Header header,
       long matchIndex,
       Condition condition,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean isRefusingEntries)
-      implements RaftMessage, FromIncarnation, StreamReply {}
+      @Since(value = ClusterVersions.SECOND, ignorable = true) boolean isRefusingEntries,
+      @Since(ClusterVersions.THIRD) boolean requiresLeaderSync)
+      implements RaftMessage, FromIncarnation, StreamReply {
+    public AppendAccepted(
+        int groupId,
+        Incarnation sender,
+        Header header,
+        long matchIndex,
+        Condition condition,
+        boolean isRefusingEntries) {
+      this(groupId, sender, header, matchIndex, condition, isRefusingEntries, false);
+    }
+  }
 
   /** No entry after {@code hint} can match. An empty hint asks for a snapshot. */
   @Tag(3)
@@ -185,6 +198,7 @@ public sealed interface RaftMessage extends PeerMessage {
    * @param isConfirmedLearner whether a leader, confirmed by a quorum after the request, states
    *     that the asker is only a learner, and that its incarnation is committed
    * @param learnerVoteTerm the last term in which the sender may have voted for a learner, or 0
+   * @param exclusions the sender's records that the asker has authored or is the holder of
    */
   @Tag(7)
   record RecoveryReply(
@@ -200,7 +214,8 @@ public sealed interface RaftMessage extends PeerMessage {
       Membership committedMembership,
       Membership membership,
       boolean isConfirmedLearner,
-      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) long learnerVoteTerm)
+      @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) long learnerVoteTerm,
+      @Since(ClusterVersions.THIRD) List<Exclusion> exclusions)
       implements RaftMessage, FromIncarnation {}
 
   /**
@@ -357,6 +372,83 @@ public sealed interface RaftMessage extends PeerMessage {
   @Tag(32)
   @Since(ClusterVersions.THIRD)
   record LoopHeartbeat(int groupId, @Fixed long loopId) implements RaftMessage {}
+
+  /**
+   * Asks the receiver to hold the record of {@code offer} for the sender, or none if that is null.
+   *
+   * @param token from the receiver's last {@link ExclusionReply}, or 0 to ask only for a reply
+   * @param membershipIndex the highest of the sender's records that the receiver may hold
+   * @param suspectedId a voter that does not answer the sender, or 0
+   * @param hasSuspectCrashed whether that voter has fallen silent without a {@link ShutdownNotice}
+   */
+  @Tag(36)
+  @Since(ClusterVersions.THIRD)
+  record ExclusionUpdate(
+      int groupId,
+      Incarnation sender,
+      @Fixed long nonce,
+      @Fixed long token,
+      @Nullable Offer offer,
+      long membershipIndex,
+      int suspectedId,
+      boolean hasSuspectCrashed)
+      implements RaftMessage, FromIncarnation {
+    /** A record, and its author's state when the record began to bind it. */
+    public record Offer(
+        Exclusion exclusion, long term, LogPosition position, List<Incarnation> incarnations) {}
+  }
+
+  /**
+   * Answers an {@link ExclusionUpdate}, once its effect is durable.
+   *
+   * @param token for the next update; 0 while the sender accepts none
+   * @param heldId the id of the receiver's record that the sender holds, or 0
+   */
+  @Tag(37)
+  @Since(ClusterVersions.THIRD)
+  record ExclusionReply(
+      int groupId,
+      @Nullable Incarnation sender,
+      @Fixed long nonce,
+      @Fixed long token,
+      @Fixed long heldId,
+      boolean isApplied)
+      implements RaftMessage, FromIncarnation {}
+
+  /**
+   * Proposes a decision on a record to a witness. Without a {@code ticket} it only asks for one,
+   * and {@code groupId} only selects the loop that gets the reply.
+   */
+  @Tag(38)
+  @Since(ClusterVersions.THIRD)
+  record WitnessRequest(
+      int groupId,
+      @Fixed long exclusionId,
+      Exclusion.@Nullable Ticket ticket,
+      Exclusion.Decision proposal)
+      implements RaftMessage {
+    /** No group has this id. It selects the witness's loop, and names its state in the log. */
+    public static final int GROUP_ID = Integer.MAX_VALUE;
+
+    @Override
+    public int getRoutingKey() {
+      return GROUP_ID;
+    }
+  }
+
+  /**
+   * Has the witness's durable {@code decision} on a record, and a {@code ticket} for later ones.
+   */
+  @Tag(39)
+  @Since(ClusterVersions.THIRD)
+  record WitnessReply(
+      int groupId, @Fixed long exclusionId, Exclusion.Decision decision, Exclusion.Ticket ticket)
+      implements RaftMessage {}
+
+  /** Tells the other voters that the sender's silence will be a clean stop. */
+  @Tag(35)
+  @Since(ClusterVersions.THIRD)
+  record ShutdownNotice(int groupId) implements RaftMessage {}
 
   /** Refuses a message, because the receiver's server has the incarnation {@code current}. */
   @Tag(14)

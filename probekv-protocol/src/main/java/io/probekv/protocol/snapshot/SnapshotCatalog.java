@@ -1,6 +1,8 @@
 package io.probekv.protocol.snapshot;
 
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param removedRequestIds the requests of the latest snapshots that were published and then
  *     removed, oldest first
  */
-public record SnapshotCatalog(long version, List<Entry> entries, List<Long> removedRequestIds) {
+public record SnapshotCatalog(
+    long version,
+    List<Entry> entries,
+    @Since(ClusterVersions.FOURTH) List<Long> removedRequestIds) {
   public static final SnapshotCatalog EMPTY = new SnapshotCatalog(0, List.of(), List.of());
 
   /** Bounds the entries that are not {@link Phase#DROPPED}, and separately those that are. */

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The {@link ClockStore} in a data directory: a time and a generation, each followed by its
- * complement, and overwritten in place. Release 1.1.0 reads and writes only the time. The
+ * complement, and overwritten in place. Release 1.2.0 reads and writes only the time. The
  * generation is a promise like a vote, so a directory without an intact file counts as an old disk.
  */
 public final class ClockFile implements ClockStore {
@@ -92,7 +92,7 @@ public final class ClockFile implements ClockStore {
     try (InputStream input = Files.newInputStream(path)) {
       ByteBuffer bytes = ByteBuffer.wrap(input.readNBytes(2 * FIELD_BYTES));
       boolean hasGeneration =
-          bytes.limit() > FIELD_BYTES || clusterVersion >= ClusterVersions.THIRD;
+          bytes.limit() > FIELD_BYTES || clusterVersion >= ClusterVersions.FOURTH;
       if (hasField(bytes, 0) && (!hasGeneration || hasField(bytes, FIELD_BYTES))) {
         return new Content(bytes.getLong(0), hasGeneration ? bytes.getLong(FIELD_BYTES) : 0);
       }

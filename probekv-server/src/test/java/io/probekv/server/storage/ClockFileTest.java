@@ -30,7 +30,7 @@ class ClockFileTest {
   @Test
   void generationIsWrittenOnlyAfterTheWriterHasRun() {
     List<Runnable> writes = new ArrayList<>();
-    ClockFile file = new ClockFile(directory, ClusterVersions.SECOND, writes::add);
+    ClockFile file = new ClockFile(directory, ClusterVersions.THIRD, writes::add);
     file.saveTime(0, 3);
     assertThat(file.hasWritten(3)).isFalse();
 
@@ -46,7 +46,7 @@ class ClockFileTest {
     assertThat(openFile().getSavedMicros()).isEqualTo(7);
     assertThat(openFile().getSavedGeneration()).isZero();
     assertThat(openFile().wasIntact()).isTrue();
-    assertThat(new ClockFile(directory, ClusterVersions.THIRD, Runnable::run).wasIntact())
+    assertThat(new ClockFile(directory, ClusterVersions.FOURTH, Runnable::run).wasIntact())
         .isFalse();
   }
 
@@ -85,6 +85,6 @@ class ClockFileTest {
   }
 
   private ClockFile openFile() {
-    return new ClockFile(directory, ClusterVersions.SECOND, Runnable::run);
+    return new ClockFile(directory, ClusterVersions.THIRD, Runnable::run);
   }
 }

@@ -63,7 +63,7 @@ class SnapshotLayersTest {
   private final List<SnapshotCatalog.Entry> entries = new ArrayList<>();
   private final List<RetainedSnapshot> scans = new ArrayList<>();
   private long minCommitTimestamp;
-  private int clusterVersion = ClusterVersions.THIRD;
+  private int clusterVersion = ClusterVersions.FOURTH;
   private SplittableRandom random = new SplittableRandom(0);
   private int shardId = 1;
   private long now = 100 * SECOND;
@@ -99,7 +99,7 @@ class SnapshotLayersTest {
 
   @Test
   void scansHaveNoLayersBeforeTheUpgradeIsFinalized() {
-    clusterVersion = ClusterVersions.SECOND;
+    clusterVersion = ClusterVersions.THIRD;
     putKeys("account:", 100);
     startScan(++now);
     writeBurst();
@@ -108,7 +108,7 @@ class SnapshotLayersTest {
     assertThat(state.getData().getLayers().isEmpty()).isTrue();
     assertThat(countPrivateValues()).isEqualTo(51);
 
-    clusterVersion = ClusterVersions.THIRD;
+    clusterVersion = ClusterVersions.FOURTH;
     writeBurst();
     putKeys("account:", 100);
     checkSnapshots();

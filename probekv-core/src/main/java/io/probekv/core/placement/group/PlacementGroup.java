@@ -58,7 +58,7 @@ public final class PlacementGroup implements StateMachine {
    * @param skippedServerIds the ids that only a lost log may have used. After a loss at cluster
    *     version 1, {@code nextServerId} has not passed them.
    * @param survivingMapVersion the version from which the last accepted loss resumed, or 0. Only a
-   *     loss that release 1.1.0 has accepted needs it, because it has no epoch.
+   *     loss before cluster version 4 needs it, because no epoch has that version.
    */
   record State(
       int clusterVersion,
@@ -161,6 +161,7 @@ public final class PlacementGroup implements StateMachine {
         .filter(epoch -> ClusterEpoch.getNumber(epoch.id()) > LossEpochs.decodeEpoch(version))
         .findFirst()
         .map(ClusterEpoch::mapVersion)
+        .filter(mapVersion -> mapVersion != 0)
         .orElse(state.survivingMapVersion());
   }
 
@@ -296,7 +297,12 @@ public final class PlacementGroup implements StateMachine {
         getClusterVersion(),
         delta,
         state.nextShardId(),
-        new SnapshotCatalog(delta.version(), catalog.entries(), catalog.removedRequestIds()),
+        new SnapshotCatalog(
+            delta.version(),
+            catalog.entries(),
+            getClusterVersion() >= ClusterVersions.FOURTH
+                ? catalog.removedRequestIds()
+                : List.of()),
         null);
   }
 

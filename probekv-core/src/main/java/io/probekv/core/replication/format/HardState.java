@@ -190,11 +190,12 @@ public record HardState(
         lostIndex,
         incarnations,
         newest,
-        getHistory().withRemoval(null));
+        getHistory().withRemoval(null).withExclusions(List.of()));
   }
 
   /** Returns what a new replica of the group on this server must keep. */
   public HardState toInitialState() {
+    ReplicaHistory kept = history == null ? null : history.withExclusions(List.of());
     return new HardState(
         version,
         0,
@@ -205,6 +206,6 @@ public record HardState(
         0,
         incarnations,
         null,
-        tombstone == null ? history : getHistory().withRemoval(tombstone));
+        tombstone == null ? kept : getHistory().withRemoval(tombstone));
   }
 }

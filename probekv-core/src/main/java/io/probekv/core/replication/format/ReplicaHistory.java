@@ -1,5 +1,6 @@
 package io.probekv.core.replication.format;
 
+import io.probekv.protocol.peer.Exclusion;
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage.ForkPoint;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param learnerVoteTerm the last term in which this server may have voted for a candidate whose
  *     promotion it did not know to be committed, or 0
  * @param listedCopy reserved
+ * @param exclusions the records that this replica has authored or holds
  */
 public record ReplicaHistory(
     @Nullable Removed removal,
@@ -27,25 +29,33 @@ public record ReplicaHistory(
     @Nullable ForkPoint forkPoint,
     @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) long learnerVoteTerm,
     @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
-        @Nullable ListedCopy listedCopy) {
+        @Nullable ListedCopy listedCopy,
+    @Since(ClusterVersions.THIRD) List<Exclusion> exclusions) {
   /** Reserved: what the {@code accept-loss} of release 1.1.0 had offered. */
   public record ListedCopy(LogPosition position, long timestamp) {}
 
-  static final ReplicaHistory EMPTY = new ReplicaHistory(null, List.of(), null, 0, null);
+  static final ReplicaHistory EMPTY = new ReplicaHistory(null, List.of(), null, 0, null, List.of());
 
   /** After a recovery, only a member that took no part in it has an earlier incarnation. */
   private static final int RETAINED_INCARNATION_COUNT = 8;
 
   public ReplicaHistory withForkPoint(ForkPoint point) {
-    return new ReplicaHistory(removal, ownIncarnations, point, learnerVoteTerm, listedCopy);
+    return new ReplicaHistory(
+        removal, ownIncarnations, point, learnerVoteTerm, listedCopy, exclusions);
   }
 
   public ReplicaHistory withLearnerVoteTerm(long term) {
-    return new ReplicaHistory(removal, ownIncarnations, forkPoint, term, listedCopy);
+    return new ReplicaHistory(removal, ownIncarnations, forkPoint, term, listedCopy, exclusions);
+  }
+
+  public ReplicaHistory withExclusions(List<Exclusion> records) {
+    return new ReplicaHistory(
+        removal, ownIncarnations, forkPoint, learnerVoteTerm, listedCopy, records);
   }
 
   ReplicaHistory withRemoval(@Nullable Removed newRemoval) {
-    return new ReplicaHistory(newRemoval, ownIncarnations, forkPoint, learnerVoteTerm, listedCopy);
+    return new ReplicaHistory(
+        newRemoval, ownIncarnations, forkPoint, learnerVoteTerm, listedCopy, exclusions);
   }
 
   ReplicaHistory withOwnIncarnation(Incarnation incarnation) {
@@ -54,7 +64,8 @@ public record ReplicaHistory(
         Stream.concat(ownIncarnations.stream(), Stream.of(incarnation)).toList(),
         forkPoint,
         learnerVoteTerm,
-        listedCopy);
+        listedCopy,
+        exclusions);
   }
 
   ReplicaHistory withRecoveryFinished() {
@@ -64,6 +75,7 @@ public record ReplicaHistory(
         ownIncarnations.stream().skip(excessCount).toList(),
         forkPoint,
         learnerVoteTerm,
-        null);
+        null,
+        exclusions);
   }
 }

@@ -66,6 +66,8 @@ final class ReplicaTable {
   void openStoredReplicas() {
     Map<Integer, LogStore.RecoveredLog> storedLogs =
         new TreeMap<>(context.logStore.takeRecoveredLogs());
+    // The log store keeps these decisions of release 1.2.0, which needs them after a rollback.
+    storedLogs.remove(RaftMessage.WitnessRequest.GROUP_ID);
     List<ReplicaRecord> records = ReplicaRecord.readAll(context.store);
     storedLogs.forEach(
         (groupId, storedLog) -> {
@@ -465,7 +467,8 @@ final class ReplicaTable {
                 removal.membership(),
                 removal.membership(),
                 false,
-                hardState.getHistory().learnerVoteTerm()));
+                hardState.getHistory().learnerVoteTerm(),
+                List.of()));
       }
       if (!removal.membership().isMember(from)) {
         context.loop.send(from, removal.withoutConfirmation());

@@ -9,6 +9,7 @@ import io.probekv.core.replication.state.RecoveryStatus;
 import io.probekv.core.replication.state.ReplicaState;
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.RaftMessage;
+import java.util.List;
 
 /** Answers the requests of other members' {@link Recovery}. */
 public final class RecoveryResponder {
@@ -74,6 +75,7 @@ public final class RecoveryResponder {
             state.getNewestCommittedMembership(),
             log.getMembership(),
             isConfirmedLearner,
-            hardStateStore.getHardState().getHistory().learnerVoteTerm()));
+            hardStateStore.getHardState().getHistory().learnerVoteTerm(),
+            List.of()));
   }
 }

@@ -19,6 +19,7 @@ import io.probekv.protocol.control.ShardRequest;
 import io.probekv.protocol.control.ShardResult;
 import io.probekv.protocol.control.StandbyRequest;
 import io.probekv.protocol.control.WriteMode;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -170,6 +171,11 @@ public final class ControlService implements LeaderComponent {
       return;
     }
     long shardTime = context.expiry.readPrepareTime();
+    if (gate.getLoadStartTime() == ShardCommand.Prepare.NO_SHARD_TIME
+        && context.environment.clusterVersion.getAsInt() < ClusterVersions.FOURTH) {
+      proposeLoad(writes, shardTime, onApplied);
+      return;
+    }
     if (gate.getLoadStartTime() == ShardCommand.Prepare.NO_SHARD_TIME) {
       gate.setLoadStartTime(shardTime);
       context.log.appendCommand(new ShardCommand.SetLoadStartTime(shardTime), () -> {});

@@ -10,6 +10,7 @@ import io.probekv.protocol.control.ChangeBatch;
 import io.probekv.protocol.control.StandbyControl;
 import io.probekv.protocol.control.StandbyRequest;
 import io.probekv.protocol.control.WriteMode;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -98,7 +99,9 @@ final class StandbyService {
     String source = current.settings().source();
     String requestedSource = settings.source().isEmpty() ? source : settings.source();
     return current.withSettings(
-        current.plan() == null || requestedSource.equals(source)
+        current.plan() == null
+                || requestedSource.equals(source)
+                || context.environment.clusterVersion.getAsInt() < ClusterVersions.FOURTH
             ? new StandbyControl.Settings(requestedSource, settings.goal())
             : new StandbyControl.Settings(source, settings.goal(), requestedSource));
   }

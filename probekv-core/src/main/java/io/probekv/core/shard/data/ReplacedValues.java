@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * The replaced values that one replica stores for scans and named snapshots.
  *
  * <p>All snapshots share the {@link SnapshotLayers}, where a write costs the same for any number of
- * them. But a scan's timestamp is past when it starts, and release 1.1.0 has no layers. So a scan
- * has private values in {@link RetainedSnapshots} for the keys that change before it gets a layer.
- * See journal/decisions/scans-share-layers.md.
+ * them. But a scan's timestamp is past when it starts, and release 1.2.0 reads no layer of a scan.
+ * So a scan has private values in {@link RetainedSnapshots} for the keys that change before it gets
+ * a layer. See journal/decisions/scans-share-layers.md.
  */
 public final class ReplacedValues {
   /** A larger value is taken from the store, because one commit can replace the whole cache. */

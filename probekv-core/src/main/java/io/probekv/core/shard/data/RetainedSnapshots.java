@@ -58,7 +58,7 @@ public final class RetainedSnapshots {
   private record Metadata(
       List<RetainedSnapshot> snapshots,
       long[] storedBytes,
-      @Since(ClusterVersions.THIRD) List<Long> layeredIds) {
+      @Since(ClusterVersions.FOURTH) List<Long> layeredIds) {
     static Metadata fromEntries(List<Entry> entries) {
       return new Metadata(
           entries.stream().map(entry -> entry.snapshot).toList(),

@@ -7,7 +7,9 @@ import io.probekv.protocol.WriteCursor;
 import io.probekv.protocol.control.ChangeBatch;
 import io.probekv.protocol.control.StandbyControl;
 import io.probekv.protocol.control.WriteMode;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.Since;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,7 @@ public final class ControlState {
   /** Stored only once a command has changed it, which needs cluster version 3. */
   record Stored(
       WriteMode mode,
-      long loadStartTime,
+      @Since(ClusterVersions.FOURTH) long loadStartTime,
       @Nullable StandbyControl standby,
       long voteTimestamp,
       long minReadTimestamp,

@@ -281,7 +281,7 @@ public sealed interface ShardCommand {
 
   /** The TTLs of all loads count from {@code shardTime}, until the shard accepts writes again. */
   @Tag(53)
-  @Since(ClusterVersions.THIRD)
+  @Since(ClusterVersions.FOURTH)
   record SetLoadStartTime(long shardTime) implements Control {}
 
   /** Reserved: release 1.1.0 logged it after an accepted loss. */

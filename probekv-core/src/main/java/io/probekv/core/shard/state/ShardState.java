@@ -99,7 +99,7 @@ public final class ShardState {
                 new RetainedSnapshots(
                     expiringKeys.getStore(), shardId, ShardMetadata.DIRECTORY + "/scan"),
                 layers,
-                () -> getClusterVersion.getAsInt() >= ClusterVersions.THIRD));
+                () -> getClusterVersion.getAsInt() >= ClusterVersions.FOURTH));
     data.getStripeIndex().addKeys(metadata.stripedKeys());
     data.getStripeIndex().confirmStripes(metadata.confirmedStripes());
     applier = new WriteApplier(data, expiringKeys);
