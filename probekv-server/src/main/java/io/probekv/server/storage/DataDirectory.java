@@ -33,6 +33,8 @@ public final class DataDirectory implements Closeable {
     if (isNew) {
       restrictToOwner(path);
     }
+    // The previous process may have ended between a file's rename and the directory's sync.
+    DurableFiles.syncPath(path);
     FileChannel channel =
         FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     return new DataDirectory(

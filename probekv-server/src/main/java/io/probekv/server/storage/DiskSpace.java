@@ -5,26 +5,46 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 
 /** The last reading of a file system's free space. Any thread may use it. */
 final class DiskSpace {
   /** Kept free for elections, outcome records, flushes and compactions. */
   private static final long MAX_RESERVE_BYTES = 256 << 20;
 
-  private final FileStore fileStore;
+  private static final long MIN_USABLE_BYTES = 1 << 20;
+  private static final Pattern NO_SPACE_MESSAGE =
+      Pattern.compile("No space left on device|Disk quota exceeded");
+
+  /** Reads one size of the file system. */
+  interface SizeReader {
+    long readBytes() throws IOException;
+  }
+
+  private final SizeReader totalReader;
+  private final SizeReader freeReader;
   private volatile long totalBytes;
   private volatile long freeBytes;
 
   DiskSpace(Path directory) throws IOException {
-    fileStore = Files.getFileStore(directory);
+    this(Files.getFileStore(directory));
+  }
+
+  private DiskSpace(FileStore fileStore) {
+    this(fileStore::getTotalSpace, fileStore::getUsableSpace);
+  }
+
+  DiskSpace(SizeReader totalReader, SizeReader freeReader) {
+    this.totalReader = totalReader;
+    this.freeReader = freeReader;
     refreshFreeBytes();
   }
 
   void refreshFreeBytes() {
     try {
       // A volume can be resized while it is mounted.
-      totalBytes = fileStore.getTotalSpace();
-      freeBytes = fileStore.getUsableSpace();
+      totalBytes = totalReader.readBytes();
+      freeBytes = freeReader.readBytes();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -52,11 +72,13 @@ final class DiskSpace {
 
   /**
    * Rethrows {@code error} unless a full disk caused it. Java exposes no errno, and the message
-   * depends on the locale.
+   * depends on the locale, so any error also counts while nothing is free. The caller may repeat a
+   * write, but never a sync of the same pages.
    */
   void rethrowUnlessFull(IOException error) {
     refreshFreeBytes();
-    if (!isFull() && !String.valueOf(error.getMessage()).contains("No space left on device")) {
+    if (freeBytes >= MIN_USABLE_BYTES
+        && !NO_SPACE_MESSAGE.matcher(String.valueOf(error.getMessage())).find()) {
       throw new UncheckedIOException(error);
     }
   }

@@ -136,8 +136,13 @@ final class SpareSegments implements AutoCloseable {
       channel.force(false);
       return true;
     } catch (IOException e) {
-      diskSpace.rethrowUnlessFull(e);
-      return false;
+      try {
+        diskSpace.rethrowUnlessFull(e);
+        return false;
+      } finally {
+        // After a failed sync, the file's size no longer shows which of its blocks are written.
+        var unused = path.toFile().delete();
+      }
     }
   }
 

@@ -26,6 +26,7 @@ final class SyncedSequenceFile implements Closeable {
   private static final int FILE_BYTES = 2 * BLOCK_BYTES;
   private static final long INVALID_SEQUENCE = Long.MIN_VALUE;
 
+  private final Path directory;
   private final Path path;
   private final DiskSpace diskSpace;
   private final long requiredSequence;
@@ -39,6 +40,7 @@ final class SyncedSequenceFile implements Closeable {
   private @Nullable FileChannel channel;
 
   SyncedSequenceFile(Path directory, DiskSpace diskSpace) throws IOException {
+    this.directory = directory;
     path = directory.resolve("synced-sequence");
     this.diskSpace = diskSpace;
     requiredSequence = Files.notExists(path) ? 0 : readRequiredSequence(path);
@@ -97,6 +99,8 @@ final class SyncedSequenceFile implements Closeable {
         contents.put(getOffset(sequence), encodeSequence(sequence));
         DurableFiles.replaceFile(path, contents.array());
       }
+      // An earlier attempt may have failed after the rename.
+      DurableFiles.syncDirectory(directory);
       channel = FileChannel.open(path, StandardOpenOption.WRITE);
     }
     ByteBuffer block = ByteBuffer.wrap(encodeSequence(sequence));

@@ -114,6 +114,16 @@ public final class SimDisk {
     }
   }
 
+  /**
+   * Ends the process as a failed sync of its unsynced log frame does, and returns whether it had
+   * one. That frame stays readable, and is lost at the next power loss unless it is written again.
+   */
+  public boolean crashAtFailedSync() {
+    crash(false);
+    counter.revokeEpoch();
+    return files.failSync();
+  }
+
   public void wipe() {
     requireClosed();
     clearData();

@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.probekv.core.storage.log.LogFiles;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -20,6 +23,10 @@ final class SimLogFiles implements LogFiles {
   private static final int SECTOR_BYTES = 32;
   final TreeMap<Integer, byte[]> segments = new TreeMap<>();
   private final ArrayDeque<UnsyncedWrite> unsyncedWrites = new ArrayDeque<>();
+
+  /** By segment and offset, what the disk has where a failed sync has left other bytes readable. */
+  private final Map<Integer, Map<Integer, Byte>> staleBytes = new HashMap<>();
+
   private final int segmentBytes;
   private final BooleanSupplier isFull;
   private byte @Nullable [] recycledFile;
@@ -55,8 +62,30 @@ final class SimLogFiles implements LogFiles {
     return savedSequence;
   }
 
+  /**
+   * Fails the sync of the unsynced writes, and returns whether there were any. As on Linux they
+   * stay readable until a power loss, and no later sync writes them.
+   */
+  boolean failSync() {
+    boolean hasFailed = !unsyncedWrites.isEmpty();
+    while (!unsyncedWrites.isEmpty()) {
+      UnsyncedWrite write = unsyncedWrites.removeLast();
+      for (int i = 0; i < write.previousBytes.length; i++) {
+        staleBytes
+            .computeIfAbsent(write.segment, segment -> new HashMap<>())
+            .put(write.offset + i, write.previousBytes[i]);
+      }
+    }
+    return hasFailed;
+  }
+
   /** Keeps all, none or random sectors of each unsynced write. */
   void losePower(RandomGenerator random) {
+    staleBytes.forEach(
+        (segment, bytes) ->
+            bytes.forEach(
+                (offset, value) -> requireNonNull(segments.get(segment))[offset] = value));
+    staleBytes.clear();
     while (!unsyncedWrites.isEmpty()) {
       UnsyncedWrite write = unsyncedWrites.removeLast();
       double lossProbability = random.nextInt(3) / 2.0;
@@ -98,8 +127,12 @@ final class SimLogFiles implements LogFiles {
       file = Arrays.copyOf(file, offset + length);
       segments.put(segment, file);
     }
-    unsyncedWrites.add(
-        new UnsyncedWrite(segment, offset, Arrays.copyOfRange(file, offset, offset + length)));
+    byte[] previousBytes = Arrays.copyOfRange(file, offset, offset + length);
+    Map<Integer, Byte> stale = staleBytes.get(segment);
+    for (int i = 0; stale != null && i < length; i++) {
+      previousBytes[i] = Objects.requireNonNullElse(stale.remove(offset + i), previousBytes[i]);
+    }
+    unsyncedWrites.add(new UnsyncedWrite(segment, offset, previousBytes));
     System.arraycopy(source, 0, file, offset, length);
     lastWriteSegment = segment;
     lastWriteOffset = offset;
@@ -122,6 +155,7 @@ final class SimLogFiles implements LogFiles {
 
   @Override
   public void deleteSegment(int segment, boolean mayRecycle) {
+    staleBytes.remove(segment);
     recycledFile = segments.remove(segment);
   }
 }

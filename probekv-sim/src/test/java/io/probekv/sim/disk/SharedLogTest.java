@@ -37,6 +37,26 @@ class SharedLogTest {
   }
 
   @Test
+  void frameWhoseSyncFailedLeavesNoHoleAfterARestartAndAPowerLoss() {
+    int failedSyncCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      LogFixture fixture = new LogFixture(seed);
+      for (int crashCount = 0; crashCount < 6; crashCount++) {
+        fixture.makeRandomChanges(fixture.simulator.getRandom().nextInt(40));
+        if (crashCount % 3 == 2) {
+          fixture.disk.crash(true);
+        } else if (fixture.disk.crashAtFailedSync()) {
+          failedSyncCount++;
+        }
+        fixture.startServer();
+        assertThat(fixture.disk.getDamageCount()).as("seed %d", seed).isZero();
+        fixture.checkRecovery(false);
+      }
+    }
+    assertThat(failedSyncCount).isGreaterThan(SEED_COUNT / 2);
+  }
+
+  @Test
   void fuzzedSegmentsYieldTheWholeLogOrAnEarlierStateWithoutContinuity() {
     int damagedCount = 0;
     for (int seed = 0; seed < 5 * SEED_COUNT; seed++) {

@@ -54,10 +54,6 @@ final class LogFrameWriter {
             && (isSuperseded(lastFrame, counter) || syncedSequence < files.getRequiredSequence());
     hasLostWrites = lastFrame == null || holdsLossMarker;
     epoch = provenCurrent ? counter.getEpoch() : (random.nextLong() | 1);
-    if (lastFrame != null) {
-      // After a process crash, the last frame may be only in the page cache.
-      files.syncSegment(index.getLastSegment());
-    }
     // In this order, a crash after any step leaves the next start with the same verdict.
     if (!provenCurrent) {
       counter.revokeEpoch();

@@ -4,6 +4,9 @@ import io.probekv.core.storage.DamagedStorageException;
 import io.probekv.core.storage.LogStore.RecoveredLog;
 import io.probekv.protocol.peer.LogEntry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,6 +32,9 @@ final class LogRecovery {
   private final Map<Integer, EntryMetadata> metadata = new HashMap<>();
   private final LogIndex index;
   private @Nullable LogFrame lastFrame;
+
+  /** The bytes of {@link #lastFrame} as they were verified, or none if a segment follows it. */
+  private byte[] lastFrameBytes = new byte[0];
 
   /**
    * Fills the empty {@code index} from {@code files}, or throws {@link DamagedStorageException}.
@@ -64,6 +70,23 @@ final class LogRecovery {
   /** Returns the last valid frame, or null if the log has no segments. */
   @Nullable LogFrame getLastFrame() {
     return lastFrame;
+  }
+
+  /**
+   * Makes the last frame durable, which may be only in the page cache. A sync alone is not enough:
+   * after a failed one Linux keeps the pages readable, but no longer writes them.
+   */
+  void rewriteLastFrame(LogFiles files) {
+    if (lastFrameBytes.length == 0) {
+      return;
+    }
+    int segment = index.getLastSegment();
+    int offset = index.getEndOffset() - lastFrameBytes.length;
+    if (!files.writeBytes(segment, offset, lastFrameBytes, lastFrameBytes.length)) {
+      throw new UncheckedIOException(
+          new IOException("no space to rewrite the last frame of log segment " + segment));
+    }
+    files.syncSegment(segment);
   }
 
   Map<Integer, RecoveredLog> buildRecoveredLogs() {
@@ -103,6 +126,7 @@ final class LogRecovery {
       throw EntryReader.describeDamage(segment, offset);
     }
     index.setEndOffset(offset);
+    lastFrameBytes = Arrays.copyOfRange(bytes, Math.max(0, offset - lastFrame.sizeBytes()), offset);
   }
 
   private boolean isNextFrame(LogFrame frame) {

@@ -51,6 +51,7 @@ public final class SharedLog {
     this.files = files;
     index = new LogIndex(settings.segmentBytes());
     LogRecovery recovery = new LogRecovery(files, index);
+    recovery.rewriteLastFrame(files);
     writer =
         new LogFrameWriter(
             files, counter, index, settings.segmentBytes(), recovery.getLastFrame(), random);
