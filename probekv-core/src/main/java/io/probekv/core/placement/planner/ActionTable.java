@@ -33,10 +33,23 @@ public final class ActionTable {
   private static final int TRANSFER_BURST_SECONDS = 4;
 
   /**
-   * A change of a group's voters. {@code receiverId} needs a snapshot, or is 0 if no server does.
+   * A change of the voters of the group {@code source}. {@code receiverId} needs a snapshot, or is
+   * 0 if no server does.
    */
   private record Move(
-      List<Integer> targetReplicas, int senderId, int receiverId, long deadlineMs) {}
+      ShardInfo source, List<Integer> targetReplicas, int receiverId, long deadlineMs) {
+    /**
+     * Returns whether this move's own steps can lead to the members of {@code group}. Otherwise an
+     * earlier directive has changed them since the plan, and this move could undo that change.
+     */
+    boolean canReach(ShardInfo group) {
+      return targetReplicas.stream()
+              .allMatch(id -> id == receiverId || group.replicas().contains(id))
+          && group.replicas().stream()
+              .allMatch(id -> id == receiverId || source.replicas().contains(id))
+          && group.learners().stream().allMatch(id -> id == receiverId || source.hasMember(id));
+    }
+  }
 
   private record Transfer(long term, int targetServerId, long deadlineMs) {}
 
@@ -69,8 +82,11 @@ public final class ActionTable {
     return moves.size() < maxMoveCount
         && group.isFullyReplicated()
         && !hasAction(group.id())
+        && reports.isCurrent(group)
         && reports.hasRunningMajority(group)
-        && moves.values().stream().filter(move -> move.senderId() == group.leaderHint()).count()
+        && moves.values().stream()
+                .filter(move -> move.source().leaderHint() == group.leaderHint())
+                .count()
             < MAX_MOVES_PER_SENDER;
   }
 
@@ -122,8 +138,8 @@ public final class ActionTable {
     moves.put(
         group.id(),
         new Move(
+            group,
             List.copyOf(targetReplicas),
-            group.leaderHint(),
             receiverId,
             loop.getMonotonicMs() + MOVE_TIMEOUT_MS));
     loop.getMeters().counter("probekv.placement.moves", "reason", kind).increment();
@@ -183,17 +199,8 @@ public final class ActionTable {
     return hasOnlyVoters(group, move.targetReplicas())
         || loop.getMonotonicMs() >= move.deadlineMs()
         || (move.receiverId() != 0 && !reports.canReceiveReplicas(move.receiverId()))
-        || isMissingTargetVoter(move, group)
+        || !move.canReach(group)
         || !reports.hasRunningMajority(group);
-  }
-
-  /**
-   * Returns whether an earlier directive has removed a voter that {@code move} was planned to keep.
-   * That server may be unable to receive a replica.
-   */
-  private static boolean isMissingTargetVoter(Move move, ShardInfo group) {
-    return move.targetReplicas().stream()
-        .anyMatch(id -> id != move.receiverId() && !group.replicas().contains(id));
   }
 
   /** Returns whether {@code voters} are exactly the members of {@code group}. */

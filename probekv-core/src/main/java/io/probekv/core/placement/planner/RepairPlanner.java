@@ -76,7 +76,7 @@ public final class RepairPlanner {
             .min(
                 Comparator.<Integer, Boolean>comparing(id -> !group.learners().contains(id))
                     .thenComparing(load.compareReceivers(group)));
-    if (receiver.isEmpty() && hasUsableLearner(group, target)) {
+    if (receiver.filter(group.learners()::contains).isEmpty() && hasUsableLearner(group, target)) {
       return;
     }
     receiver.ifPresent(target::add);
@@ -95,8 +95,7 @@ public final class RepairPlanner {
   /** A move without such a learner would discard the replacement that another move has begun. */
   private boolean hasUsableLearner(ShardInfo group, List<Integer> target) {
     return group.learners().stream()
-        .filter(id -> canAddReplica(target, id))
-        .anyMatch(id -> reports.canReceiveReplicas(id) || reports.awaitsFirstReport(id));
+        .anyMatch(id -> canAddReplica(target, id) && reports.canReceiveReplicas(id));
   }
 
   private String describeDefect(ShardInfo group) {

@@ -80,6 +80,7 @@ public final class ReportTable {
 
   private static final class GroupEntry {
     long term;
+    long configVersion;
     int slotCount;
     List<Integer> currentVoters = List.of();
     int leaderId;
@@ -196,6 +197,7 @@ public final class ReportTable {
     }
     group.recordSlotCount(info.getSlotCount());
     group.term = info.term();
+    group.configVersion = info.configVersion();
     group.leaderId = info.leaderHint();
     group.currentVoters = report.currentVoters();
     report
@@ -393,8 +395,20 @@ public final class ReportTable {
             || loop.getMonotonicMs() - server.rebuildDelayStartMs < settings.rebuildDelayMs());
   }
 
+  /**
+   * Returns whether {@code info} is what the group's leader has last reported to this placement
+   * leader, which also knows whether each member runs.
+   */
+  boolean isCurrent(ShardInfo info) {
+    GroupEntry group = getGroup(info.id());
+    return group.leaderId != 0
+        && group.term == info.term()
+        && group.configVersion <= info.configVersion()
+        && info.listMembers().stream().noneMatch(this::awaitsFirstReport);
+  }
+
   /** Returns whether this placement leader is too new to know whether the server runs. */
-  boolean awaitsFirstReport(int serverId) {
+  private boolean awaitsFirstReport(int serverId) {
     return getServer(serverId).report == null
         && loop.getMonotonicMs() - startMs < MISSED_REPORT_LIMIT * reportIntervalMs;
   }
