@@ -14,12 +14,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the offset of the servers' wall clocks from the cluster's time. Thread-safe. */
 public final class WallClockPoller {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration SECOND_POLL_TIMEOUT = Duration.ofMillis(2500);
   private static final int MAX_POLLED_SERVERS = 9;
 
   private final ProbeKvClient client;
@@ -43,6 +46,25 @@ public final class WallClockPoller {
   }
 
   void pollServers() {
+    WallClockSample sample = confirmSample(this::requestSample);
+    if (sample != null) {
+      latestSample = sample;
+    }
+  }
+
+  /**
+   * Returns the sample that {@code poll} takes within a timeout. One without a majority makes its
+   * time ambiguous for good, so a server that was only late gets a second poll.
+   */
+  static @Nullable WallClockSample confirmSample(
+      Function<Duration, @Nullable WallClockSample> poll) {
+    WallClockSample first = poll.apply(POLL_INTERVAL);
+    return first == null || first.uncertaintyMicros() == 0
+        ? first
+        : Objects.requireNonNullElse(poll.apply(SECOND_POLL_TIMEOUT), first);
+  }
+
+  private @Nullable WallClockSample requestSample(Duration timeout) {
     ClusterMap map = client.getClusterMap();
     List<ServerInfo> servers = new ArrayList<>(map.servers());
     Collections.shuffle(servers);
@@ -53,14 +75,12 @@ public final class WallClockPoller {
             servers.stream().limit(MAX_POLLED_SERVERS).map(ServerInfo::address).toList(),
             Conversions.toConnectionOptions(options).withClusterId(map.clusterId()),
             new TxnRequest.Ping(/* requestsTimestamp= */ false, /* requestsWallClock= */ true),
-            POLL_INTERVAL)) {
+            timeout)) {
       if (reply instanceof TxnReply.Pong pong && pong.wallClock() != null) {
         samples.add(pong.wallClock());
       }
     }
-    if (!samples.isEmpty()) {
-      latestSample = combineSamples(samples, hostUnixMicros);
-    }
+    return samples.isEmpty() ? null : combineSamples(samples, hostUnixMicros);
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.probekv.protocol.feed.WallClockSample;
+import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,16 +105,31 @@ class WallClockIndexTest {
     assertThatThrownBy(() -> convertSeconds(1055)).hasMessageContaining("ambiguous");
   }
 
-  private void addPoll(String serverOffsetsSeconds, long hostOffsetSeconds) {
-    long timestamp = 1000 * SECOND_MICROS;
+  @Test
+  void serverThatAnswersLateBesideOneWrongClockLeavesNoAmbiguousTime() {
+    Duration replyDelay = Duration.ofMillis(1500);
     index.addSample(
-        WallClockPoller.combineSamples(
-            Stream.of(serverOffsetsSeconds.split(" "))
-                .map(
-                    offset ->
-                        new WallClockSample(timestamp, Long.parseLong(offset) * SECOND_MICROS))
-                .toList(),
-            timestamp + hostOffsetSeconds * SECOND_MICROS));
+        WallClockPoller.confirmSample(
+            timeout ->
+                createSample(timeout.compareTo(replyDelay) > 0 ? "-3600 5 5" : "-3600 5", 5)));
+    addSamples(1002, 1010, 5);
+
+    assertThat(convertSeconds(1006)).isEqualTo(1001);
+  }
+
+  private void addPoll(String serverOffsetsSeconds, long hostOffsetSeconds) {
+    index.addSample(
+        WallClockPoller.confirmSample(
+            timeout -> createSample(serverOffsetsSeconds, hostOffsetSeconds)));
+  }
+
+  private static WallClockSample createSample(String serverOffsetsSeconds, long hostOffsetSeconds) {
+    long timestamp = 1000 * SECOND_MICROS;
+    return WallClockPoller.combineSamples(
+        Stream.of(serverOffsetsSeconds.split(" "))
+            .map(offset -> new WallClockSample(timestamp, Long.parseLong(offset) * SECOND_MICROS))
+            .toList(),
+        timestamp + hostOffsetSeconds * SECOND_MICROS);
   }
 
   private void addSamples(long firstSeconds, long lastSeconds, long offsetSeconds) {
