@@ -15,10 +15,20 @@ from pathlib import Path
 from typing import Any, Self
 
 from checks.harness import java, pages
-from checks.harness.script import SetupError, get_base_port, get_launcher, require_setup, wait_or_fail, wait_until
+from checks.harness.script import (
+    SetupError,
+    get_base_port,
+    get_launcher,
+    record_diagnostic,
+    record_status,
+    require_setup,
+    wait_or_fail,
+    wait_until,
+)
 from checks.harness.wall_clock import create_clock_environment, delete_clock_files
 
 BALANCING_TIMEOUT_SECONDS = 30
+RECORDED_COMMAND_COUNT = 4
 
 
 class CommandProcess(subprocess.Popen[bytes]):
@@ -81,14 +91,15 @@ class LocalCluster:
             self.start_servers("--base-port", self.base_port, *self.options)
             if not any("no-balancing" in str(option) for option in self.options):
                 wait_until(self.are_leaders_balanced, BALANCING_TIMEOUT_SECONDS)
-        except BaseException:
-            self.__exit__()
+        except BaseException as error:
+            self.__exit__(type(error))
             raise
         self.ports = [int(server["resp_address"].split(":")[1]) for server in self.servers]
         self.addresses = ",".join(server["address"] for server in self.servers)
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, error_type: object = None, *_: object) -> None:
+        self.record_diagnostics(includes_status=error_type is not None)
         for process in self.commands:
             process.kill()
             process.wait()
@@ -106,6 +117,16 @@ class LocalCluster:
                 for counter_path in Path("/dev/shm").glob(f"probekv-{cluster_id}-*"):
                     counter_path.unlink(missing_ok=True)
         shutil.rmtree(self.root, ignore_errors=True)
+
+    def record_diagnostics(self, includes_status: bool) -> None:
+        for path in sorted(Path(self.directory).glob("server-*.log")):
+            record_diagnostic(f"{path.name} of the cluster at port {self.base_port}", path.read_text(errors="replace"))
+        for process in self.commands[-RECORDED_COMMAND_COUNT:]:
+            if isinstance(process, CommandProcess) and process.output_path.exists():
+                record_diagnostic(f"exit code {process.poll()} of {process.args!r}", process.read_output())
+        if includes_status and Path(self.directory, "cluster.json").exists():
+            options = ("--tls-dir", f"{self.certificate_directory}/users/admin") if self.uses_tls else ()
+            record_status(self.launcher, ",".join(server["address"] for server in self.servers), *options)
 
     @property
     def servers(self) -> list[dict[str, Any]]:

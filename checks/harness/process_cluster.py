@@ -7,6 +7,7 @@ import signal
 import subprocess
 import tempfile
 import time
+from collections import deque
 from collections.abc import Iterable
 from contextlib import closing, suppress
 from pathlib import Path
@@ -14,10 +15,43 @@ from typing import Any, Self
 
 from checks.harness import pages
 from checks.harness.java import create_environment
-from checks.harness.local_cluster import parse_status
+from checks.harness.local_cluster import RECORDED_COMMAND_COUNT, parse_status
 from checks.harness.resp import Connection, RespError
-from checks.harness.script import MIB, SetupError, get_base_port, get_launcher, require_setup, wait_until
+from checks.harness.script import (
+    MIB,
+    SetupError,
+    get_base_port,
+    get_launcher,
+    record_diagnostic,
+    record_status,
+    require_setup,
+    wait_until,
+)
 from checks.harness.wall_clock import delete_clock_files
+
+
+class PipedCommand(subprocess.Popen[str]):
+    """A command of launcher whose stdout and stderr go to one pipe."""
+
+    def __init__(self, launcher: str, arguments: list[str]) -> None:
+        super().__init__(
+            [launcher, *arguments],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+            env=create_environment("-Xmx256m"),
+        )
+        self.arguments, self.output = arguments, ""
+
+    def read_output(self, timeout_seconds: float | None = None) -> str:
+        """Waits for the command's end. The result lacks what a script has read from stdout itself."""
+        if self.stdout and not self.stdout.closed:
+            self.output = self.communicate(timeout=timeout_seconds)[0].strip()
+        return self.output
+
+    def require_success(self, timeout_seconds: float) -> None:
+        output = self.read_output(timeout_seconds)
+        require_setup(self.returncode == 0, f"probekv {self.arguments} exited with {self.returncode}: {output[-500:]}")
 
 
 class Server:
@@ -149,6 +183,7 @@ class ProcessCluster:
         self.launcher, self.base_port = get_launcher(), get_base_port() + port_offset
         self.zones, self.shard_count, self.server_options = zones, shard_count, server_options
         self.servers: dict[int, Server] = {}
+        self.recent_commands: deque[PipedCommand] = deque(maxlen=RECORDED_COMMAND_COUNT)
 
     def __enter__(self) -> Self:
         self.root = Path(tempfile.mkdtemp(prefix="probekv-check-"))
@@ -158,12 +193,13 @@ class ProcessCluster:
                 self.create_server(zone)
             self.seeds = ",".join(server.address for server in self.list_servers()[:3])
             self.start_servers()
-        except BaseException:
-            self.__exit__()
+        except BaseException as error:
+            self.__exit__(type(error))
             raise
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, error_type: object = None, *_: object) -> None:
+        self.record_diagnostics(includes_status=error_type is not None)
         for server in self.list_servers():
             server.stop()
             if server.is_mounted:
@@ -173,6 +209,17 @@ class ProcessCluster:
                 shutil.copy(server.log_file, log_directory)
         shutil.rmtree(self.root, ignore_errors=True)
         shutil.rmtree(self.counter_root, ignore_errors=True)
+
+    def record_diagnostics(self, includes_status: bool) -> None:
+        for server in self.list_servers():
+            if server.process and server.log_file.exists():
+                record_diagnostic(f"server {server.number}, exit code {server.process.poll()}", server.read_log())
+        for process in self.recent_commands:
+            title = f"{' '.join(process.arguments)}, exit code {process.poll()}"
+            process.kill()
+            record_diagnostic(title, process.read_output())
+        if includes_status and (addresses := self.format_addresses()):
+            record_status(self.launcher, addresses)
 
     def __getitem__(self, number: int) -> Server:
         return self.servers[number]
@@ -205,20 +252,21 @@ class ProcessCluster:
     def format_addresses(self) -> str:
         return ",".join(server.address for server in self.list_servers() if server.is_running())
 
-    def start_command(self, name: str, *arguments: object, connect: str | None = None) -> subprocess.Popen[str]:
-        command = [self.launcher, *name.split(), "--connect", connect or self.format_addresses(), *map(str, arguments)]
-        return subprocess.Popen(
-            command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=create_environment("-Xmx256m")
+    def start_command(self, name: str, *arguments: object, connect: str | None = None) -> PipedCommand:
+        address_option = ["--connect", connect or self.format_addresses()]
+        self.recent_commands.append(
+            process := PipedCommand(self.launcher, [*name.split(), *address_option, *map(str, arguments)])
         )
+        return process
 
     def run_command(self, name: str, *arguments: object, connect: str | None = None) -> tuple[int, str]:
         """Returns the exit code and the output."""
         process = self.start_command(name, *arguments, connect=connect)
         try:
-            output = process.communicate(timeout=self.command_timeout_seconds)[0]
+            output = process.read_output(self.command_timeout_seconds)
         finally:
             process.kill()
-        return process.returncode, output.strip()
+        return process.returncode, output
 
     def run_checked(self, name: str, *arguments: object, connect: str | None = None) -> str:
         exit_code, output = self.run_command(name, *arguments, connect=connect)
@@ -235,6 +283,25 @@ class ProcessCluster:
         """Needs --no-balancing to last."""
         if {shard["id"]: shard["leader_id"] for shard in self.get_status(connect)["shards"]}[shard_id] != server_id:
             self.run_checked("transfer-leader", "--shards", shard_id, "--server", server_id, connect=connect)
+
+    def wait_for_settled_groups(self, timeout_seconds: float = 60) -> list[dict[str, Any]]:
+        """Returns the status of the placement group and the shards, once none is in a move or an election."""
+        groups: list[dict[str, Any]] = []
+
+        def is_settled() -> bool:
+            previous = [(group["replicas"], group["leader_id"]) for group in groups]
+            status = self.get_status()
+            groups[:] = status["shards"]
+            # status lists a learner only in its server's replica count.
+            has_learner = sum(server["replica_count"] for server in status["servers"]) > 3 * len(groups)
+            return (
+                not has_learner
+                and previous == [(group["replicas"], group["leader_id"]) for group in groups]
+                and all(group["state"].upper() == "HEALTHY" and len(group["replicas"]) == 3 for group in groups)
+            )
+
+        require_setup(wait_until(is_settled, timeout_seconds), f"the groups did not settle: {groups}")
+        return groups
 
     def list_unhealthy_shards(self, connect: str | None = None) -> list[dict[str, Any]]:
         return [

@@ -18,6 +18,9 @@ HOLDS_EXIT_CODE, SHOWS_EXIT_CODE, SETUP_EXIT_CODE = 0, 1, 2
 IS_CONTROL = "--control" in sys.argv
 MIB = 1 << 20
 START_TIME = time.monotonic()
+MAX_DIAGNOSTIC_LINE_LENGTH = 240
+# What run_script prints if the script fails.
+diagnostic_lines: list[str] = []
 
 
 class SetupError(Exception):
@@ -38,6 +41,21 @@ def get_script_directory() -> Path:
 
 def log_event(*parts: object) -> None:
     print(f"[{time.monotonic() - START_TIME:6.1f} s]", *parts, flush=True)
+
+
+def record_diagnostic(title: str, text: str, line_count: int = 12) -> None:
+    """Keeps the last line_count lines of text for the report of a failure."""
+    diagnostic_lines.append(f"--- {title}"[:MAX_DIAGNOSTIC_LINE_LENGTH])
+    diagnostic_lines.extend(f"| {line[:MAX_DIAGNOSTIC_LINE_LENGTH]}" for line in text.splitlines()[-line_count:])
+
+
+def record_status(launcher: str, addresses: str, *options: str) -> None:
+    command = [launcher, "status", "--connect", addresses, *options]
+    try:
+        output = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=20, check=False)
+        record_diagnostic(f"status of {addresses}", output.stdout.decode(errors="replace"), 30)
+    except subprocess.TimeoutExpired as error:
+        record_diagnostic(f"status of {addresses}", str(error))
 
 
 def wait_until(condition: Callable[[], T], timeout_seconds: float, interval_seconds: float = 0.2) -> T:
@@ -81,8 +99,11 @@ def run_script(scenario: Callable[[], Result]) -> NoReturn:
     try:
         has_bug, summary = scenario()
     except Exception as error:
+        print(*diagnostic_lines, sep="\n", flush=True)
         traceback.print_exc()
         print(f"SETUP FAILED: {error!r}")
         sys.exit(SETUP_EXIT_CODE)
+    if has_bug:
+        print(*diagnostic_lines, sep="\n")
     print(("BUG: " if has_bug else "HELD: ") + summary.replace("\n", " "))
     sys.exit(SHOWS_EXIT_CODE if has_bug else HOLDS_EXIT_CODE)

@@ -19,6 +19,7 @@ from checks.runner.releases import build_launcher, build_variables
 from checks.runner.scheduler import PORTS_PER_JOB, Assignment, Scheduler
 
 BUGS_DIRECTORY = REPOSITORY_DIRECTORY / "checks/bugs"
+MAX_REPORT_LENGTH = 24_000
 
 
 def create_parser() -> argparse.ArgumentParser:
@@ -78,7 +79,7 @@ def main() -> int:
 
     failures = list_failures(results, set() if options.control else expected_failures)
     for result in failures:
-        print(f"\nUnexpected failure of {result.job.name}:\n{result.output[-6000:]}")
+        print(f"\nUnexpected failure of {result.job.name}:\n{result.output[-MAX_REPORT_LENGTH:]}")
     print(", ".join(f"{sum(result.verdict == verdict for result in results)} {verdict}" for verdict in Verdict))
     if failures:
         print("Failed:", *(result.job.name for result in failures))
