@@ -31,7 +31,7 @@ peer message changes, so the cost is the same at 1,000 servers.
 
 It refuses a `users.txt` with a fourth field, and then *keeps the previous users*. A user who had just been limited would keep all keys there, and no
 revocation would arrive. A second file would be ignored safely, but operators revoke by deleting a line in the one file. So a line with attributes starts with
-`#since-2.0`, which 1.1.0 takes for a comment.
+`#since-1.2`, which 1.1.0 takes for a comment.
 
 A `#` used to start a comment anywhere. That would have cut the pattern `*#private` to `*`, so after the digest's attributes it needs a space before it.
 

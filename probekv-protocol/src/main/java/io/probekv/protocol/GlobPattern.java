@@ -2,6 +2,7 @@ package io.probekv.protocol;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A pattern of {@code SCAN MATCH} or of a user's keys, on bytes: {@code *}, {@code ?}, classes such
@@ -24,6 +25,7 @@ public final class GlobPattern {
   private final long[] elementsBeforeStar = new long[2];
   private boolean hasLeadingStar;
   private int elementCount;
+  private @Nullable String ambiguity;
 
   /** Throws {@code ERR} if more than {@link #MAX_BYTES_AFTER_PREFIX} follow the literal prefix. */
   public GlobPattern(byte[] pattern) {
@@ -47,6 +49,11 @@ public final class GlobPattern {
   /** Returns the bytes before the first special one, with which every match starts. */
   public byte[] getLiteralPrefix() {
     return Arrays.copyOf(pattern, prefixLength);
+  }
+
+  /** Describes a class that is unlikely to match what its author expects, or returns null. */
+  public @Nullable String findAmbiguity() {
+    return ambiguity;
   }
 
   public boolean matches(byte[] key) {
@@ -113,10 +120,18 @@ public final class GlobPattern {
       } else if (index + 2 < pattern.length && pattern[index + 1] == '-') {
         int first = getByte(index);
         index += 2;
+        // Redis compares the ends of a range as signed bytes.
+        if (pattern[index] == ']' || pattern[index] == '\\' || (first ^ getByte(index)) >= 0x80) {
+          ambiguity =
+              "has a range that ends in ']' or '\\', or only one of whose ends is ASCII; write a literal '-' as '\\-'";
+        }
         members.set(Math.min(first, getByte(index)), Math.max(first, getByte(index)) + 1);
       } else {
         members.set(getByte(index));
       }
+    }
+    if (index >= pattern.length && ambiguity == null) {
+      ambiguity = "has no ']' for its '['";
     }
     if (isNegated) {
       members.flip(0, BYTE_VALUE_COUNT);

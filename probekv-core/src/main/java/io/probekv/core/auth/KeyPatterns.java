@@ -44,14 +44,17 @@ public final class KeyPatterns {
           name
               + " must be UTF-8 text that is not empty and has no spaces, quotes or control characters; '?' matches such a byte");
     }
-    if (text.replaceAll("\\\\.", "x").matches(".*\\[[^]]*")) {
-      throw new IllegalArgumentException(name + " has no ']' for its '['; a comma ends a pattern");
-    }
+    GlobPattern pattern;
     try {
-      return new GlobPattern(Utf8.encodeText(text));
+      pattern = new GlobPattern(Utf8.encodeText(text));
     } catch (RequestException e) {
       throw new IllegalArgumentException(name + ": " + e.getMessage(), e);
     }
+    if (pattern.findAmbiguity() != null) {
+      throw new IllegalArgumentException(
+          name + " " + pattern.findAmbiguity() + "; a comma ends a pattern");
+    }
+    return pattern;
   }
 
   public boolean isLimited() {

@@ -10,6 +10,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The files of {@code probekv certs}: {@code authority/}, {@code server/} and {@code users/NAME/}.
@@ -89,11 +90,10 @@ public final class CredentialDirectory {
     String password = HexFormat.of().formatHex(randomBytes);
     writeCredential(directory, authority.issueUser(name));
     writePrivateFile(directory.resolve("password"), password + "\n");
-    String content = UserFile.readContent(userFile);
-    String previousUsers =
-        content == null || content.isBlank() ? "" : content.stripTrailing() + "\n";
+    String content = Objects.requireNonNullElse(UserFile.readContent(userFile), "");
     writePrivateFile(
-        userFile, previousUsers + UserFile.formatLine(name, role, password, keys, isBatch));
+        userFile,
+        UserFile.appendLine(content, UserFile.formatLine(name, role, password, keys, isBatch)));
     return directory;
   }
 

@@ -33,7 +33,11 @@ final class UserFile {
    * Starts a line with attributes. Release 1.1.0 takes it for a comment and refuses the user.
    * Without it, that release would refuse the file, and keep the user's earlier rights.
    */
-  private static final String ATTRIBUTES_MARKER = "#since-2.0";
+  private static final String ATTRIBUTES_MARKER = "#since-1.2";
+
+  /** A comment for release 1.2.0, whose files need no final line break. */
+  private static final String LINE_BREAK_NOTICE =
+      "# This file must end with a line break, which shows that its last line is whole.";
 
   /** A pattern may contain '#', so a comment after attributes needs a space before it. */
   private static final Pattern USER_LINE =
@@ -44,6 +48,11 @@ final class UserFile {
   private record User(Grant grant, byte[] passwordDigest) {}
 
   private final Map<String, User> usersByName = new HashMap<>();
+
+  /** The user of a last line without a line break, or null. */
+  private @Nullable Grant unterminatedGrant;
+
+  private boolean isLastLineMarked;
 
   /** Reads {@code file}. A missing file has no users. */
   static UserFile readFrom(Path file) throws IOException {
@@ -59,15 +68,56 @@ final class UserFile {
   static UserFile parseContent(Path file, String content) throws IOException {
     UserFile users = new UserFile();
     List<String> lines = content.lines().toList();
+    Grant lastGrant = null;
     for (int index = 0; index < lines.size(); index++) {
       try {
-        users.parseLine(
-            lines.get(index).replaceAll("^\\uFEFF", "").replaceAll("\\h+", " ").strip());
+        lastGrant =
+            users.parseLine(
+                lines.get(index).replaceAll("^\\uFEFF", "").replaceAll("\\h+", " ").strip());
       } catch (IllegalArgumentException e) {
         throw new IOException(file + " line " + (index + 1) + ": " + e.getMessage(), e);
       }
     }
+    if (lastGrant != null && !content.endsWith("\n") && !content.endsWith("\r")) {
+      if (content.contains(LINE_BREAK_NOTICE)) {
+        throw createTruncationError(file, lastGrant);
+      }
+      users.unterminatedGrant = lastGrant;
+    }
     return users;
+  }
+
+  /**
+   * Throws if the last line may have lost attributes, or a part of them, and would change what
+   * {@code loaded} grants.
+   */
+  void requireWholeChange(Path file, UserFile loaded) throws IOException {
+    Grant grant = unterminatedGrant;
+    Grant previous = grant == null ? null : loaded.findGrant(grant.user());
+    if (grant != null
+        && !grant.equals(previous)
+        && (isLastLineMarked
+            || grant.isRestricted()
+            || (previous != null && previous.isRestricted()))) {
+      throw createTruncationError(file, grant);
+    }
+  }
+
+  private static IOException createTruncationError(Path file, Grant grant) {
+    return new IOException(
+        file
+            + " may be truncated: the line of user '"
+            + grant.user()
+            + "' has no line break; copy the file again, or end it with one");
+  }
+
+  /** Returns {@code content} with {@code line}, which is a result of {@link #formatLine}. */
+  static String appendLine(String content, String line) {
+    boolean needsNotice =
+        line.startsWith(ATTRIBUTES_MARKER) && !content.contains(LINE_BREAK_NOTICE);
+    return (content.isBlank() ? "" : content.stripTrailing() + "\n")
+        + (needsNotice ? LINE_BREAK_NOTICE + "\n" : "")
+        + line;
   }
 
   static String formatLine(String name, Role role, String password) {
@@ -132,10 +182,12 @@ final class UserFile {
         .anyMatch(user -> MessageDigest.isEqual(digest, user.passwordDigest()));
   }
 
-  private void parseLine(String line) {
+  /** Returns the user that {@code line} adds, or null for a comment or a blank line. */
+  private @Nullable Grant parseLine(String line) {
     boolean isMarked = line.toLowerCase(Locale.ROOT).startsWith(ATTRIBUTES_MARKER);
+    isLastLineMarked = isMarked;
     if (!isMarked && (line.isEmpty() || line.startsWith("#"))) {
-      return;
+      return null;
     }
     Matcher fields =
         USER_LINE.matcher(isMarked ? line.substring(ATTRIBUTES_MARKER.length()).strip() : line);
@@ -157,6 +209,7 @@ final class UserFile {
     if (usersByName.put(name, new User(grant, HexFormat.of().parseHex(fields.group(3)))) != null) {
       throw new IllegalArgumentException("user '" + name + "' appears twice");
     }
+    return grant;
   }
 
   private static Map<String, String> parseAttributes(String text) {

@@ -72,6 +72,7 @@ final class UserFileWatcher {
 
   private void adoptContent(@Nullable String content) throws IOException {
     UserFile candidate = parseContent(content);
+    candidate.requireWholeChange(file, users);
     if (!candidate.isEmpty()
         && !candidate.sharesPasswordWith(users)
         && hasForeignCertificate.getAsBoolean()) {

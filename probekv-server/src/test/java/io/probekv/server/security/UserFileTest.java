@@ -17,6 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class UserFileTest {
   private static final String LINE = UserFile.formatLine("ann", Role.READ_WRITE, "secret");
+  private static final String LIMITED_LINE =
+      UserFile.formatLine(
+          "bob", Role.READ_WRITE, "other", KeyPatterns.parseList("{*}:refund:*,refunds:*"), true);
   @TempDir Path directory;
 
   private UserFile parseText(String text) throws IOException {
@@ -64,6 +67,43 @@ final class UserFileTest {
     assertThat(parseText("# " + line).findGrant("bob")).isNull();
   }
 
+  @Test
+  void readsTheAttributesOfRelease120WithoutAFinalLineBreak() throws IOException {
+    UserFile users = parseText("#since-1.2 " + LINE.replace("\n", " keys=a:*"));
+    assertThat(users.findGrant("ann")).returns(KeyPatterns.parseList("a:*"), Grant::keys);
+  }
+
+  @Test
+  void noPartOfANewFileGrantsOtherRightsAtAStart() throws IOException {
+    String content = UserFile.appendLine(LINE, LIMITED_LINE);
+    Grant expected = parseText(content).findGrant("bob");
+    for (int length = 0; length < content.length(); length++) {
+      try {
+        assertThat(parseText(content.substring(0, length)).findGrant("bob")).isIn(null, expected);
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining(" line ");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new", "loaded", "unmarked"})
+  void noPartOfAFileOfRelease120GrantsOtherRightsAtAReload(String variant) throws IOException {
+    String content =
+        LINE
+            + (variant.equals("unmarked") ? LIMITED_LINE.replace("#since-1.2 ", "") : LIMITED_LINE);
+    Grant expected = parseText(content).findGrant("bob");
+    Path file = directory.resolve(UserFile.NAME);
+    for (int length = 0; length <= content.length(); length++) {
+      Files.writeString(file, variant.equals("new") ? LINE : content);
+      UserFileWatcher watcher = new UserFileWatcher(file, () -> false);
+      Files.writeString(file, content.substring(0, length));
+      watcher.pollFile();
+      watcher.pollFile();
+      assertThat(watcher.getUsers().findGrant("bob")).isIn(null, expected);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -74,6 +114,7 @@ final class UserFileTest {
         "keys=a keys=b",
         "keys='a*'",
         "keys=[a,b]",
+        "keys=acct[:-][0-9]*",
         "priority=low"
       })
   void invalidAttributeRefusesTheFile(String attributes) {
