@@ -1,12 +1,14 @@
 package io.probekv.core.lock;
 
 import io.probekv.core.collection.TransactionMap;
+import io.probekv.protocol.Key;
 import io.probekv.protocol.TxnId;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One transaction's holds and waits in one {@link LockTable}. */
@@ -116,6 +118,15 @@ public class LockOwner extends TransactionMap.Node {
 
   public final boolean hasHolds() {
     return holdCount > 0;
+  }
+
+  public final boolean hasHold(Predicate<Key> matchesKey) {
+    for (Hold hold = firstHold; hold != null; hold = hold.nextOfOwner) {
+      if (matchesKey.test(hold.lock.key)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public final int getWaiterCount() {

@@ -56,7 +56,7 @@ final class ShardLeader {
     ScanService scans = new ScanService(context, barrier, historyReads, pins);
     resolver = new InDoubtResolver(context, participant);
     splitter = new Splitter(context, participant);
-    control = new ControlService(context);
+    control = new ControlService(context, locks);
     directLocker =
         new DirectLocker(
             context,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.probekv.client.feed.Subscription;
 import io.probekv.client.internal.ShardControl;
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteList;
@@ -30,7 +31,7 @@ final class WriteModeTest extends FeedFixture {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final WriteMode FENCED = WriteMode.of(WriteMode.Kind.FENCED, 7);
   private static final WriteMode RESTORING =
-      new WriteMode(WriteMode.Kind.RESTORING, 8, Key.of("first"), "backup 1");
+      new WriteMode(WriteMode.Kind.RESTORING, 8, Key.of("first"), "backup 1", true);
 
   private final ShardControl shards = ShardControl.of(client);
 
@@ -94,6 +95,61 @@ final class WriteModeTest extends FeedFixture {
     assertThat(cluster.awaitReply(commit).toString()).contains("fenced");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lockFromBeforeARestoreCannotCommitAfterIt(boolean writesOtherKey) {
+    SimTransaction holder = coordinator.openConnection(0).beginTransaction();
+    SimTransaction unrelated = coordinator.openConnection(0).beginTransaction();
+    Key unrelatedKey = cluster.findKey(1, "unrelated");
+    cluster.awaitReply(holder.readForUpdate(firstKey));
+    cluster.awaitReply(unrelated.readForUpdate(unrelatedKey));
+
+    setMode(RESTORING, 0);
+    loadWrite(RESTORING.ownerId(), SimTransaction.createPut(firstKey, "1000"));
+    setMode(WriteMode.of(WriteMode.Kind.READ_WRITE, RESTORING.ownerId()), 0);
+
+    Write put = SimTransaction.createPut(writesOtherKey ? secondKey : firstKey, "10");
+    assertThat(SimTransaction.getErrorCode(cluster.awaitReply(holder.commit(put))))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(readText(firstKey)).isEqualTo("1000");
+    assertThat(cluster.awaitReply(unrelated.commit(createAdd(unrelatedKey, 1)))).isEqualTo(OK);
+  }
+
+  @Test
+  void restoreEndsAPreparedReaderThatWaitsOnAnotherShard() {
+    SimTransaction blocker = coordinator.openConnection(0).beginTransaction();
+    SimTransaction reader = coordinator.openConnection(0).beginTransaction();
+    cluster.awaitReply(blocker.readForUpdate(secondKey));
+    cluster.awaitReply(reader.readKeys(firstKey));
+    CompletableFuture<Reply> commit = reader.commit(SimTransaction.createPut(secondKey, "nil"));
+    simulator.runForMs(100);
+
+    setMode(RESTORING, 0);
+    loadWrite(RESTORING.ownerId(), SimTransaction.createPut(firstKey, "1000"));
+    cluster.awaitReply(blocker.rollback());
+
+    assertThat(SimTransaction.getErrorCode(cluster.awaitReply(commit)))
+        .isEqualTo(ErrorCode.ABORTED);
+  }
+
+  @Test
+  void lockWaitDoesNotDelayAFence() {
+    SimTransaction holder = coordinator.openConnection(0).beginTransaction();
+    cluster.awaitReply(holder.readForUpdate(secondKey));
+    CompletableFuture<Reply> commit =
+        coordinator
+            .openConnection(0)
+            .beginTransaction()
+            .commit(new Write.Delete(firstKey), new Write.Delete(secondKey));
+    simulator.runForMs(100);
+    long startMs = simulator.getNowMs();
+
+    setMode(FENCED, 0);
+
+    assertThat(simulator.getNowMs() - startMs).isLessThan(500);
+    assertThat(cluster.awaitReply(commit).toString()).contains("fenced");
+  }
+
   @Test
   void onlyTheOwnerOrANamedSuccessorChangesTheMode() {
     WriteMode released = WriteMode.of(WriteMode.Kind.READ_WRITE, RESTORING.ownerId());
@@ -146,7 +202,7 @@ final class WriteModeTest extends FeedFixture {
     assertThat(readValues(firstKey).values()).containsOnlyNulls();
     long ttlMs = readValues(longLivedKey).getTtlMs(0);
 
-    setMode(new WriteMode(RESTORING.kind(), 9, RESTORING.prefix(), ""), RESTORING.ownerId());
+    setMode(new WriteMode(RESTORING.kind(), 9, RESTORING.prefix(), "", true), RESTORING.ownerId());
     loadWrite(9, writes);
 
     assertThat(readValues(firstKey).values()).containsOnlyNulls();
@@ -160,7 +216,7 @@ final class WriteModeTest extends FeedFixture {
     setMode(RESTORING, 0);
     loadWrite(RESTORING.ownerId(), put);
     setMode(WriteMode.of(WriteMode.Kind.READ_WRITE, RESTORING.ownerId()), 0);
-    setMode(new WriteMode(RESTORING.kind(), 9, RESTORING.prefix(), ""), 0);
+    setMode(new WriteMode(RESTORING.kind(), 9, RESTORING.prefix(), "", true), 0);
     simulator.runForMs(20_000);
 
     loadWrite(9, put);

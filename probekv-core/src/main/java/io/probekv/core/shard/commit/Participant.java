@@ -174,11 +174,6 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
       return;
     }
     ShardMessage.Prepare request = (ShardMessage.Prepare) call;
-    if (context.writeGate.refusesCall(request)) {
-      // The mode has changed while it waited for its locks.
-      failCall(transaction, request, context.writeGate.createRefusal());
-      return;
-    }
     List<Key> refusedKeys = builder.inspectWrites(transaction, request);
     if (!refusedKeys.isEmpty()) {
       fencer.withdrawPrepare(transaction, request, new Vote.Withdrawn(null, refusedKeys));

@@ -2,9 +2,12 @@ package io.probekv.core.shard.control;
 
 import io.probekv.core.replication.LossEpochs;
 import io.probekv.core.runtime.Loop;
+import io.probekv.core.shard.drain.LockDrain;
 import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.leader.WriteGate;
+import io.probekv.core.shard.locking.LockService;
+import io.probekv.core.shard.locking.ShardTransaction;
 import io.probekv.core.shard.state.ControlState;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
@@ -19,6 +22,7 @@ import io.probekv.protocol.control.ShardRequest;
 import io.probekv.protocol.control.ShardResult;
 import io.probekv.protocol.control.StandbyRequest;
 import io.probekv.protocol.control.WriteMode;
+import io.probekv.protocol.peer.Vote;
 import io.probekv.protocol.wire.ClusterVersions;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,14 +53,19 @@ public final class ControlService implements LeaderComponent {
   }
 
   private final LeaderContext context;
+  private final LockService locks;
   private final ShardState state;
   private final WriteGate gate;
   private final StandbyService standby;
   private final Set<Call> calls = new LinkedHashSet<>();
   private @Nullable TxnId lastLoadId;
 
-  public ControlService(LeaderContext context) {
+  /** The transactions with locks that the last proposed mode restricts, or null for none. */
+  private @Nullable LockDrain drain;
+
+  public ControlService(LeaderContext context, LockService locks) {
     this.context = context;
+    this.locks = locks;
     state = context.state;
     gate = context.writeGate;
     standby = new StandbyService(context);
@@ -120,24 +129,40 @@ public final class ControlService implements LeaderComponent {
         new ShardCommand.SetWriteMode(gate.getMode(), context.clock.nextTimestamp()),
         () -> {
           call.awaitsOutcomes = true;
-          replyIfDecided(call);
+          replyIfDrained(call);
         });
+    if (gate.getMode().isRestricted()) {
+      drain = new LockDrain(context, locks, this::usesRestrictedKey);
+    }
+    advanceDrain();
   }
 
-  private void replyIfDecided(Call call) {
-    WriteMode mode = state.getControl().getMode();
-    if (!mode.isRestricted() || !hasUndecidedWriter(mode)) {
+  private void replyIfDrained(Call call) {
+    if (drain == null || drain.findRemaining() == null) {
       sendReply(call, createResult());
     }
   }
 
-  private boolean hasUndecidedWriter(WriteMode mode) {
-    return state.getTransactions().listPrepares().stream()
-        .filter(prepare -> state.getTransactions().isUndecided(prepare.txnId()))
-        .anyMatch(
-            prepare ->
-                prepare.writes().stream().anyMatch(write -> mode.coversKey(write.key()))
-                    || prepare.replacements().stream().anyMatch(add -> mode.coversKey(add.key())));
+  /** Loads and rounds take no locks, so no lock on their keys may outlive the mode's start. */
+  private boolean usesRestrictedKey(ShardTransaction transaction) {
+    WriteMode mode = gate.getMode();
+    ShardCommand.Prepare prepare = transaction.getPrepare();
+    if (prepare == null) {
+      return transaction.hasHold(mode::coversKey) || transaction.hasWaitingCall(gate::refusesCall);
+    }
+    // It may have released its written keys early.
+    return prepare.writes().stream().anyMatch(write -> mode.coversKey(write.key()))
+        || prepare.replacements().stream().anyMatch(add -> mode.coversKey(add.key()))
+        || prepare.readKeys().stream().anyMatch(mode::coversKey);
+  }
+
+  private void advanceDrain() {
+    if (drain == null || drain.findRemaining() == null || !gate.getMode().isRestricted()) {
+      drain = null;
+    } else {
+      Vote.Refused refusal = gate.createRefusal();
+      drain.abortTransactions(refusal.code(), refusal.message());
+    }
   }
 
   /** A load is logged as the commit of a transaction on this shard alone. */
@@ -260,6 +285,7 @@ public final class ControlService implements LeaderComponent {
   @Override
   public void tick() {
     gate.expireReads();
+    advanceDrain();
     if (calls.isEmpty()) {
       return;
     }
@@ -271,7 +297,7 @@ public final class ControlService implements LeaderComponent {
                 ? createFailure(ErrorCode.UNAVAILABLE, "has a transaction in doubt")
                 : ClusterReply.createRedirect(0));
       } else if (call.awaitsOutcomes) {
-        replyIfDecided(call);
+        replyIfDrained(call);
       }
     }
   }

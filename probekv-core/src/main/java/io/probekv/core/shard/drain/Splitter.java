@@ -3,8 +3,6 @@ package io.probekv.core.shard.drain;
 import io.probekv.core.flow.Costs;
 import io.probekv.core.flow.MemoryCharge;
 import io.probekv.core.replication.LossEpochs;
-import io.probekv.core.runtime.Interval;
-import io.probekv.core.runtime.ShardBroadcast;
 import io.probekv.core.shard.commit.Participant;
 import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.leader.LeaderContext;
@@ -44,7 +42,6 @@ public final class Splitter implements LeaderComponent {
   /** Bounds how long calls are refused while prepared transactions get their outcomes. */
   private static final long ABORT_TIMEOUT_MS = 2000;
 
-  private static final long ABORT_REPEAT_MS = 250;
   private static final long RETRY_DELAY_MS = 2000;
 
   /** Deferral ends at the first tick with this many deferred calls. */
@@ -62,7 +59,7 @@ public final class Splitter implements LeaderComponent {
   private final TransactionRegistry registry;
   private final List<ShardMessage.LockingCall> deferredCalls = new ArrayList<>();
   private final MemoryCharge deferredCharge;
-  private final Interval abortInterval = new Interval(ABORT_REPEAT_MS);
+  private @Nullable LockDrain drain;
   private ShardCommand.@Nullable Split pendingSplit;
   private Phase phase = Phase.DRAINING;
   private long deadlineMs;
@@ -143,11 +140,17 @@ public final class Splitter implements LeaderComponent {
     return true;
   }
 
-  /** Aborts {@code txnId} for another shard's split, if its prepare still waits for locks here. */
+  /**
+   * Aborts {@code txnId} for another shard's {@link LockDrain}, if its prepare still waits for
+   * locks here.
+   */
   private void refuseQueuedPrepare(TxnId txnId) {
     ShardTransaction transaction = registry.findTransaction(txnId);
     if (transaction != null && transaction.getPhase() == ShardTransaction.Phase.PREPARING) {
-      locks.getCallLocker().failTransaction(transaction, ErrorCode.ABORTED, REFUSAL_REASON);
+      locks
+          .getCallLocker()
+          .failTransaction(
+              transaction, ErrorCode.ABORTED, REFUSAL_REASON + " or a change of write mode");
     }
   }
 
@@ -207,16 +210,16 @@ public final class Splitter implements LeaderComponent {
   }
 
   private void advanceDrain(ShardCommand.Split split, boolean isDue, long nowMs) {
-    List<ShardTransaction> remaining =
-        registry.getTransactions().stream()
-            .filter(transaction -> transaction.getMaxSlot() >= split.splitSlot())
-            .toList();
-    if (remaining.isEmpty()) {
+    if (drain == null || drain.findRemaining() == null) {
+      drain = new LockDrain(context, locks, next -> next.getMaxSlot() >= split.splitSlot());
+    }
+    ShardTransaction remaining = drain.findRemaining();
+    if (remaining == null) {
       context.proposeSplit(split);
       phase = Phase.FORKING;
       deadlineMs = nowMs + FORK_TIMEOUT_MS;
     } else if (phase == Phase.ABORTING && isDue) {
-      blocker = remaining.get(0);
+      blocker = remaining;
       endAttempt(nowMs);
     } else if (isDue) {
       phase = Phase.ABORTING;
@@ -224,31 +227,17 @@ public final class Splitter implements LeaderComponent {
       deferredCharge.setBytes(0);
       deferredCalls.forEach(call -> participant.refuseCall(call, REFUSAL_REASON));
       deferredCalls.clear();
-    } else if (phase == Phase.ABORTING && abortInterval.tryStart(nowMs)) {
-      remaining.forEach(this::abortTransaction);
+    } else if (phase == Phase.ABORTING) {
+      drain.abortTransactions(ErrorCode.ABORTED, REFUSAL_REASON);
     }
   }
 
   private void endAttempt(long nowMs) {
     pendingSplit = null;
+    drain = null;
     nextAttemptMs = nowMs + RETRY_DELAY_MS;
     deferredCharge.setBytes(0);
     deferredCalls.forEach(participant::handleLockingCall);
     deferredCalls.clear();
-  }
-
-  private void abortTransaction(ShardTransaction transaction) {
-    if (transaction.getPrepare() == null) {
-      locks.getCallLocker().failTransaction(transaction, ErrorCode.ABORTED, REFUSAL_REASON);
-      return;
-    }
-    for (int shardId : transaction.getPrepare().participants()) {
-      if (shardId != context.shardId) {
-        ShardBroadcast.sendToReplicas(
-            context.loop,
-            context.environment.router,
-            new ShardMessage.RefuseQueuedPrepare(shardId, transaction.getTxnId()));
-      }
-    }
   }
 }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -357,6 +358,10 @@ public final class ShardTransaction extends LockOwner implements StripeWriter {
 
   public @Nullable CallWait findWait(int waitId) {
     return waits == null ? null : waits.get(waitId);
+  }
+
+  public boolean hasWaitingCall(Predicate<ShardMessage.LockingCall> matchesCall) {
+    return getWaits().stream().anyMatch(wait -> matchesCall.test(wait.call));
   }
 
   boolean hasWaits() {
