@@ -1,9 +1,12 @@
 package io.probekv.backup;
 
 import io.probekv.client.ScanPage;
+import io.probekv.client.internal.Conversions;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.ReadScope;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.ValueKind;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.WallClockSample;
 import io.probekv.protocol.wire.ClusterVersions;
@@ -30,10 +33,48 @@ public sealed interface BackupBlock {
    *
    * @param backupId random; it determines the id of the backup's lease on the change feed
    * @param startTimestamp the backup has the changes after it
+   * @param epochId with {@code keyFilterId}, the {@link ReadScope} of all its blocks. An earlier
+   *     release refuses a filtered backup, which it would take for a full one.
    */
   @Tag(3)
-  record Header(@Fixed long clusterId, @Fixed long backupId, long startTimestamp)
-      implements BackupBlock {}
+  record Header(
+      @Fixed long clusterId,
+      @Fixed long backupId,
+      long startTimestamp,
+      @Since(value = ClusterVersions.FOURTH, ignorable = true) long epochId,
+      @Since(ClusterVersions.FOURTH) long keyFilterId)
+      implements BackupBlock {
+    Header(long clusterId, long backupId, long startTimestamp) {
+      this(clusterId, backupId, startTimestamp, 0, ReadScope.NO_KEY_FILTER);
+    }
+
+    Header(long clusterId, long backupId, long startTimestamp, ReadScope scope) {
+      this(clusterId, backupId, startTimestamp, scope.epochId(), scope.keyFilterId());
+    }
+
+    ReadScope getScope() {
+      return new ReadScope(epochId, keyFilterId);
+    }
+
+    boolean isFiltered() {
+      return keyFilterId != ReadScope.NO_KEY_FILTER;
+    }
+
+    /** Ignores the scope, which release 1.2.0 omits from the headers that it copies. */
+    boolean isSameBackup(Header other) {
+      return clusterId == other.clusterId
+          && backupId == other.backupId
+          && startTimestamp == other.startTimestamp;
+    }
+
+    /** Throws unless {@code page} may be added to this backup. */
+    void requireScope(ScanPage page) {
+      Reply.Failure change = getScope().findChange(page.scope());
+      if (change != null) {
+        throw Conversions.toException(change);
+      }
+    }
+  }
 
   /** One page of a {@link SlotRanges range}. Page 0 replaces the pages of a scan that failed. */
   @Tag(4)
@@ -98,7 +139,9 @@ public sealed interface BackupBlock {
       for (int end = 1; end < entries.size(); end++) {
         long timestamp = entries.get(end - 1).timestamp();
         sizeBytes += entries.get(end - 1).getSizeBytes();
-        if (sizeBytes >= TARGET_BYTES && entries.get(end).timestamp() > timestamp) {
+        if (sizeBytes >= TARGET_BYTES
+            && timestamp > previousTimestamp
+            && entries.get(end).timestamp() > timestamp) {
           blocks.add(create(previousTimestamp, entries.subList(start, end), timestamp));
           previousTimestamp = timestamp;
           start = end;

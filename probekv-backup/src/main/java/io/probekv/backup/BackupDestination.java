@@ -43,6 +43,27 @@ public abstract class BackupDestination implements Closeable {
     return 0;
   }
 
+  /**
+   * Returns the timestamp after which the backup needs the feed. Up to that of its state, it needs
+   * only the idle periods.
+   */
+  long getFeedTimestamp() {
+    return getState().resolvedTimestamp();
+  }
+
+  /** Returns whether nobody needs the lease after {@code failure} of the backup's start. */
+  boolean isFinalFailure(Exception failure) {
+    return true;
+  }
+
+  /** Returns how much of the feed may be read ahead. */
+  long getFeedCreditBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  /** Follows a run's last {@link #syncBlocks}. */
+  void finishChanges() throws IOException {}
+
   /** Starts an empty backup, in place of any earlier one. */
   abstract void startBackup(BackupBlock.Header header) throws IOException;
 

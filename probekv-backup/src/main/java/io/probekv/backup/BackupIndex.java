@@ -166,9 +166,10 @@ public final class BackupIndex {
     BackupState current = getState();
     return String.format(
         Locale.ROOT,
-        "%,d keys of cluster %s, %s",
+        "%,d keys of cluster %s%s, %s",
         Arrays.stream(keyCountsByRange).sum(),
         ClusterMap.formatClusterId(current.header().clusterId()),
+        current.header().isFiltered() ? " (only those that match its user's key patterns)" : "",
         describeRestorableRange());
   }
 
@@ -217,7 +218,7 @@ public final class BackupIndex {
   }
 
   private static boolean matchesState(BackupState expected, BackupState actual) {
-    return expected.header().equals(actual.header())
+    return expected.header().isSameBackup(actual.header())
         && expected.resolvedTimestamp() == actual.resolvedTimestamp()
         && Arrays.equals(expected.snapshotTimestamps(), actual.snapshotTimestamps());
   }
@@ -227,7 +228,7 @@ public final class BackupIndex {
     BlockReader.LocatedBlock next = reader.readBlock();
     if (next == null
         || !(next.block() instanceof BackupBlock.Header header)
-        || (state != null && !state.header().equals(header))) {
+        || (state != null && !state.header().isSameBackup(header))) {
       throw reader.createDamage("the file does not start with this backup's header");
     }
     state = state != null ? state : BackupState.createEmpty(header);

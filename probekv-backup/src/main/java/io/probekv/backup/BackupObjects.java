@@ -22,6 +22,12 @@ record BackupObjects(S3Location location, ObjectStore store, ObjectCipher cipher
     store.putObject(name, cipher.sealObject(name, output.getBuffer(), output.size()));
   }
 
+  /** Of several writers of {@code name}, the first one wins. */
+  <T> void writeRecordIfAbsent(String name, Codec<T> codec, T value) throws IOException {
+    byte[] bytes = codec.encode(value);
+    store.putObjectIfAbsent(name, cipher.sealObject(name, bytes, bytes.length));
+  }
+
   <T> @Nullable T findRecord(String name, Codec<T> codec) throws IOException {
     byte[] object = store.getObject(name);
     String url = location + "/" + name;

@@ -1,6 +1,7 @@
 package io.probekv.backup;
 
 import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ProbeKvException;
 import io.probekv.client.ScanPage;
 import io.probekv.client.TransactionOptions;
 import io.probekv.client.feed.FeedCursor;
@@ -9,8 +10,11 @@ import io.probekv.client.feed.FeedSummary;
 import io.probekv.client.feed.Subscription;
 import io.probekv.client.internal.EntryBatch;
 import io.probekv.client.internal.MergedSubscription;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.Printable;
+import io.probekv.protocol.ReadScope;
 import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.feed.FeedEntry;
 import java.io.IOException;
@@ -49,6 +53,7 @@ public final class BackupRun {
   private final int threadCount;
   private final List<FeedEntry> bufferedEntries = new ArrayList<>();
   private long bufferedBytes;
+  private long bufferedTimestamp;
   private final RestoreIntervals restoreIntervals = new RestoreIntervals();
   private final AtomicLong copiedKeyCount = new AtomicLong();
   private final WallClockPoller wallClocks;
@@ -78,10 +83,11 @@ public final class BackupRun {
    *     continued
    */
   public void openBackup(boolean isContinuous) throws IOException, InterruptedException {
-    List<ScanEntry> markerEntries =
+    ScanPage markers =
         callCluster(
             isContinuous,
-            () -> SnapshotScanner.readAllKeys(client, RestoreIntervals.MARKER_PREFIX));
+            () -> SnapshotScanner.readFirstKeys(client, RestoreIntervals.MARKER_PREFIX));
+    List<ScanEntry> markerEntries = markers.entries();
     BackupState earlier = destination.resumeBackup();
     if (isContinuous && earlier != null) {
       // Its changes have the marker's creation, so a restore refuses those times.
@@ -89,7 +95,8 @@ public final class BackupRun {
     } else {
       markerEntries.forEach(BackupRun::refuseRestoreMarker);
     }
-    String obstacle = earlier == null ? null : tryRenewLease(earlier, isContinuous);
+    String obstacle =
+        earlier == null ? null : tryRenewLease(earlier, markers.scope(), isContinuous);
     isResumed = earlier != null && obstacle == null;
     if (isResumed) {
       messages.println("Resuming the backup.");
@@ -106,10 +113,15 @@ public final class BackupRun {
       FeedSummary summary = callCluster(isContinuous, () -> lease.acquire(backupId));
       destination.startBackup(
           new BackupBlock.Header(
-              client.getClusterMap().clusterId(), backupId, summary.resolvedTimestamp()));
+              client.getClusterMap().clusterId(),
+              backupId,
+              summary.resolvedTimestamp(),
+              markers.scope()));
     } catch (IOException | RuntimeException e) {
       // Without a header, no later run can resume with backupId.
-      lease.release();
+      if (destination.isFinalFailure(e)) {
+        lease.release();
+      }
       throw e;
     }
   }
@@ -119,19 +131,24 @@ public final class BackupRun {
   }
 
   /** Returns why {@code state} cannot be continued, or null. */
-  private @Nullable String tryRenewLease(BackupState state, boolean isContinuous)
+  private @Nullable String tryRenewLease(BackupState state, ReadScope scope, boolean isContinuous)
       throws InterruptedException {
     if (state.header().clusterId() != client.getClusterMap().clusterId()) {
       return "the earlier backup is of cluster "
           + ClusterMap.formatClusterId(state.header().clusterId());
     }
+    Reply.Failure scopeChange = state.header().getScope().findChange(scope);
+    if (scopeChange != null) {
+      return describeScopeChange(scopeChange.getReason(), state);
+    }
+    long feedTimestamp = destination.getFeedTimestamp();
     // A copy of a directory has its lease id, so a refusal must not end a lease that may be in use.
     FeedSummary feed = callCluster(isContinuous, client.getFeedAdmin()::fetchSummary);
     long startTimestamp =
-        feed.isRecording() && feed.startTimestamp() > state.resolvedTimestamp()
+        feed.isRecording() && feed.startTimestamp() > feedTimestamp
             ? feed.startTimestamp()
             : callCluster(isContinuous, () -> lease.acquire(getLeaseId(state))).startTimestamp();
-    if (startTimestamp <= state.resolvedTimestamp()) {
+    if (startTimestamp <= feedTimestamp) {
       return null;
     }
     if (!feed.isRecording()) {
@@ -141,6 +158,15 @@ public final class BackupRun {
         + FeedCursor.toInstant(state.resolvedTimestamp())
         + ", and there is a gap to the cluster's oldest change, at "
         + FeedCursor.toInstant(startTimestamp);
+  }
+
+  private static String describeScopeChange(FailureReason reason, BackupState state) {
+    return (reason == FailureReason.EPOCH_CHANGED
+            ? "the cluster has accepted a loss, and may lack commits that the backup has"
+            : "the user's key patterns are not those that the backup records")
+        + " ("
+        + state.describeRestorableRange()
+        + ")";
   }
 
   private long getLeaseId(BackupState state) {
@@ -174,6 +200,23 @@ public final class BackupRun {
 
   /** Copies until the backup is restorable, or if {@code isContinuous} until it is stopped. */
   public void copyCluster(boolean isContinuous) throws IOException, InterruptedException {
+    try {
+      copyRangesAndChanges(isContinuous);
+    } catch (ProbeKvException e) {
+      if (e.getReason() != FailureReason.EPOCH_CHANGED
+          && e.getReason() != FailureReason.KEY_FILTER_CHANGED) {
+        throw e;
+      }
+      // These changes may be the only copy of lost commits.
+      writeChanges();
+      destination.finishChanges();
+      throw new IllegalStateException(
+          describeScopeChange(e.getReason(), destination.getState()) + "; start a new backup", e);
+    }
+    destination.finishChanges();
+  }
+
+  private void copyRangesAndChanges(boolean isContinuous) throws IOException, InterruptedException {
     BackupState state = destination.getState();
     List<Integer> ranges = state.listMissingRanges();
     ProgressReporter progress = new ProgressReporter(messages, "Backing up", ranges.size());
@@ -183,10 +226,15 @@ public final class BackupRun {
     FeedOptions options =
         FeedOptions.DEFAULT
             .withCursor(
-                new FeedCursor(state.header().clusterId(), state.resolvedTimestamp()).toString())
+                new FeedCursor(
+                        state.header().clusterId(),
+                        destination.getFeedTimestamp(),
+                        state.header().getScope())
+                    .toString())
             .withLeaseId(getLeaseId(state));
     ExecutorService thread = Executors.newCachedThreadPool();
     try (Subscription subscription = client.subscribe(options)) {
+      ((MergedSubscription) subscription).limitCredit(destination.getFeedCreditBytes());
       Future<Boolean> snapshot =
           thread.submit(
               () -> {
@@ -218,6 +266,7 @@ public final class BackupRun {
   private void copyRange(int rangeIndex, ProgressReporter progress, boolean isContinuous)
       throws IOException {
     AtomicLong keyCount = new AtomicLong();
+    BackupBlock.Header header = destination.getState().header();
     // The last page completes the range, so it waits until no further attempt is possible.
     BackupBlock.Keys lastPage =
         SnapshotScanner.scanRange(
@@ -230,6 +279,7 @@ public final class BackupRun {
               keyCount.set(0);
               for (int pageIndex = 0; ; pageIndex++) {
                 ScanPage page = Objects.requireNonNull(scanner.readPage());
+                header.requireScope(page);
                 if (rangeIndex == SlotRanges.findIndex(RestoreIntervals.MARKER_PREFIX)) {
                   page.entries().forEach(BackupRun::refuseRestoreMarker);
                 }
@@ -264,9 +314,7 @@ public final class BackupRun {
         endTimestamp = stopTimestamp.join();
       }
       EntryBatch batch = (EntryBatch) subscription.poll(POLL_TIMEOUT);
-      bufferedEntries.addAll(batch.getEntries());
-      batch.getEntries().forEach(entry -> bufferedBytes += entry.getSizeBytes());
-      batch.getEntries().forEach(restoreIntervals::addEntry);
+      bufferBatch(batch);
       boolean isVerified = verification.isDone();
       if (isVerified) {
         SlotRanges.awaitResult(verification);
@@ -286,7 +334,7 @@ public final class BackupRun {
           || nowNanos - writeNanos
               >= (bufferedEntries.isEmpty() ? IDLE_WRITE_INTERVAL_NANOS : WRITE_INTERVAL_NANOS)) {
         writeNanos = nowNanos;
-        writeChanges(batch.getResolvedTimestamp());
+        writeChanges();
         ((MergedSubscription) subscription).confirmSaved(destination.getSavedTimestamp());
       }
       if (nowNanos - reportNanos >= REPORT_INTERVAL_NANOS
@@ -320,11 +368,23 @@ public final class BackupRun {
     return delay != null || (isContinuous && state.isRestorable());
   }
 
-  private void writeChanges(long resolvedTimestamp) throws IOException {
+  private void bufferBatch(EntryBatch batch) {
     long afterTimestamp = destination.getState().resolvedTimestamp();
-    if (resolvedTimestamp > afterTimestamp) {
+    for (FeedEntry entry : batch.getEntries()) {
+      if (entry.timestamp() > afterTimestamp || entry.isIdlePeriod()) {
+        bufferedEntries.add(entry);
+        bufferedBytes += entry.getSizeBytes();
+        restoreIntervals.addEntry(entry);
+      }
+    }
+    bufferedTimestamp = batch.getResolvedTimestamp();
+  }
+
+  private void writeChanges() throws IOException {
+    long afterTimestamp = destination.getState().resolvedTimestamp();
+    if (bufferedTimestamp > afterTimestamp) {
       for (BackupBlock.Changes block :
-          BackupBlock.Changes.ofEntries(afterTimestamp, bufferedEntries, resolvedTimestamp)) {
+          BackupBlock.Changes.ofEntries(afterTimestamp, bufferedEntries, bufferedTimestamp)) {
         destination.writeBlock(block.withWallClock(wallClocks.findLatestSample()));
       }
       bufferedEntries.clear();

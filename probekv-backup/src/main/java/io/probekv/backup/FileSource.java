@@ -37,12 +37,7 @@ public record FileSource(
       SlotRanges.countKeys(
           request.rangeIndexes(),
           threadCount,
-          rangeIndex -> {
-            long keyCount = loader.loadRange(rangeIndex);
-            RangeComparer.compareRange(
-                client, point, rangeIndex, request.startTimestamp(), progress);
-            return keyCount;
-          },
+          rangeIndex -> loader.loadAndCompareRange(rangeIndex, request.startTimestamp(), progress),
           onLoaded.andThen(result -> progress.recordFinishedRange()));
     }
   }

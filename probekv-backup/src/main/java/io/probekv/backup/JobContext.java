@@ -1,9 +1,11 @@
 package io.probekv.backup;
 
+import io.probekv.client.feed.FeedCursor;
 import io.probekv.protocol.backup.BackupJob;
 import java.io.InterruptedIOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ final class JobContext {
   private volatile LongSupplier getSavedTimestamp = () -> 0;
   private volatile BackupJob.@Nullable Status result;
   private volatile boolean isStopRequested;
+  private volatile long stopNanos;
 
   /** Returns where the job writes its progress. Its status shows the last line. */
   PrintWriter getMessages() {
@@ -39,7 +42,10 @@ final class JobContext {
   }
 
   void requestStop() {
-    isStopRequested = true;
+    if (!isStopRequested) {
+      stopNanos = System.nanoTime();
+      isStopRequested = true;
+    }
   }
 
   boolean isStopRequested() {
@@ -50,6 +56,23 @@ final class JobContext {
     if (isStopRequested) {
       throw new InterruptedIOException("the job was stopped");
     }
+  }
+
+  /**
+   * Reports that a request is repeated, or throws if the stop is older than {@code stopTimeout}.
+   */
+  void recordRetry(String message, Duration stopTimeout) throws InterruptedIOException {
+    if (isStopRequested && System.nanoTime() - stopNanos >= stopTimeout.toNanos()) {
+      long savedTimestamp = getSavedTimestamp.getAsLong();
+      throw new InterruptedIOException(
+          "the job was stopped"
+              + (savedTimestamp == 0
+                  ? ""
+                  : ", and lacks the commits after " + FeedCursor.toInstant(savedTimestamp))
+              + ". "
+              + message);
+    }
+    messages.println(message);
   }
 
   private final class LastLineWriter extends StringWriter {

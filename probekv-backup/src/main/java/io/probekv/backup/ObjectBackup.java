@@ -1,6 +1,9 @@
 package io.probekv.backup;
 
 import io.probekv.client.TransactionOptions;
+import io.probekv.client.feed.FeedCursor;
+import io.probekv.protocol.backup.BackupJob;
+import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.wire.Codec;
 import io.probekv.protocol.wire.Fixed;
 import java.io.IOException;
@@ -22,8 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The objects of one backup; docs/backup.md has the layout. All its ranges are of one named
- * snapshot. Two servers that write the same name write equivalent contents, so a deposed one that
- * still runs does no harm.
+ * snapshot. A header is written only once, and every other name starts with its id. Two servers
+ * that write the same name write equivalent contents, so a deposed one that still runs does no
+ * harm.
  */
 final class ObjectBackup {
   /** The blocks of an object are written once they have this size. */
@@ -33,6 +37,12 @@ final class ObjectBackup {
   private static final int PAGE_OVERHEAD_BYTES = 100;
 
   private static final String HEADER_NAME = "header";
+
+  /** The header of the backup that replaces an incomplete one. */
+  private static final String SUCCESSOR_NAME = "successor";
+
+  private static final int MAX_SUCCESSOR_COUNT = 100;
+
   private static final Pattern SEGMENT_NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})-(\\d{1,9})");
   private static final Codec<Header> HEADER_CODEC = Codec.of(Header.class);
   private static final Codec<Range> RANGE_CODEC = Codec.of(Range.class);
@@ -47,7 +57,10 @@ final class ObjectBackup {
 
   record Blocks(List<BackupBlock> blocks) {}
 
-  /** Shows a missing last segment: the changes reach at least {@code resolvedTimestamp}. */
+  /**
+   * Shows a missing last segment: the changes reach at least {@code resolvedTimestamp}. Before the
+   * first segment, it precedes every idle period that includes the snapshot.
+   */
   record Head(long resolvedTimestamp) {}
 
   /** The changes after one timestamp, up to another. */
@@ -57,16 +70,35 @@ final class ObjectBackup {
   private final BackupObjects objects;
   private final Header header;
   private final String directory;
+  private final int predecessorCount;
 
-  private ObjectBackup(BackupObjects objects, Header header) {
+  private ObjectBackup(BackupObjects objects, Header header, int predecessorCount) {
+    this.predecessorCount = predecessorCount;
     this.objects = objects;
     this.header = header;
-    directory = "%016x/".formatted(header.start().backupId());
+    directory = formatDirectory(header.start().backupId());
+  }
+
+  private static String formatDirectory(long backupId) {
+    return "%016x/".formatted(backupId);
   }
 
   static @Nullable ObjectBackup findBackup(BackupObjects objects) throws IOException {
     Header header = objects.findRecord(HEADER_NAME, HEADER_CODEC);
-    return header == null ? null : new ObjectBackup(objects, header);
+    if (header == null) {
+      return null;
+    }
+    for (int i = 0; i <= MAX_SUCCESSOR_COUNT; i++) {
+      ObjectBackup backup = new ObjectBackup(objects, header, i);
+      header =
+          header.isContinuous()
+              ? null
+              : objects.findRecord(backup.directory + SUCCESSOR_NAME, HEADER_CODEC);
+      if (header == null) {
+        return backup;
+      }
+    }
+    throw new IOException(objects.location() + " is damaged: its successors do not end");
   }
 
   static ObjectBackup openBackup(BackupObjects objects) throws IOException {
@@ -82,19 +114,60 @@ final class ObjectBackup {
     return backup;
   }
 
-  /** Starts an empty backup, in place of any earlier one. */
-  static ObjectBackup createBackup(BackupObjects objects, Header header) throws IOException {
-    ObjectBackup backup = new ObjectBackup(objects, header);
-    if (header.isContinuous()) {
-      objects.writeRecord(
-          backup.directory + "head", HEAD_CODEC, new Head(backup.getSnapshotTimestamp()));
+  /** Precedes the snapshot of a continuous backup. Only the first call has an effect. */
+  static void recordFeedTimestamp(BackupObjects objects, long backupId, long timestamp)
+      throws IOException {
+    objects.writeRecordIfAbsent(
+        formatDirectory(backupId) + "head", HEAD_CODEC, new Head(timestamp));
+  }
+
+  /**
+   * Starts an empty backup, in place of the incomplete one {@code replaced}. The result has another
+   * snapshot if another coordinator of the job was first. Throws if another job was.
+   */
+  static ObjectBackup createBackup(
+      BackupObjects objects, Header header, @Nullable ObjectBackup replaced) throws IOException {
+    objects.writeRecordIfAbsent(
+        replaced == null ? HEADER_NAME : replaced.directory + SUCCESSOR_NAME, HEADER_CODEC, header);
+    return openOwnBackup(objects, header.start());
+  }
+
+  /** Detects a second writer in a store without conditional writes. */
+  void requireUnreplaced() throws IOException {
+    openOwnBackup(objects, header.start());
+  }
+
+  private static ObjectBackup openOwnBackup(BackupObjects objects, BackupBlock.Header own)
+      throws IOException {
+    ObjectBackup backup = openBackup(objects);
+    if (backup.getId() != own.backupId() || backup.header.start().clusterId() != own.clusterId()) {
+      throw backup.createOccupiedError();
     }
-    objects.writeRecord(HEADER_NAME, HEADER_CODEC, header);
     return backup;
   }
 
-  static String formatSnapshotName(long backupId) {
-    return "backup-%016x".formatted(backupId);
+  IllegalStateException createOccupiedError() {
+    return new IllegalStateException(
+        objects.location()
+            + " already has a backup, of cluster "
+            + ClusterMap.formatClusterId(header.start().clusterId())
+            + " at "
+            + FeedCursor.toInstant(getSnapshotTimestamp())
+            + "; back up to a new location");
+  }
+
+  /** Returns whether a later job may start again at this location. */
+  boolean isReplaceable() throws IOException {
+    return !header.isContinuous()
+        && predecessorCount < MAX_SUCCESSOR_COUNT
+        && !listMissingRanges().isEmpty();
+  }
+
+  /** Returns after when a backup without segments must read the feed's idle periods. */
+  long readFeedTimestamp() throws IOException {
+    return Math.min(
+        getSnapshotTimestamp(),
+        objects.readRecord(directory + "head", HEAD_CODEC).resolvedTimestamp());
   }
 
   S3Location getLocation() {
@@ -116,7 +189,7 @@ final class ObjectBackup {
   /** Returns the options of a transaction that reads the backup's snapshot. */
   TransactionOptions getScanOptions() {
     return SnapshotScanner.OPTIONS.withSnapshot(
-        formatSnapshotName(getId()), getSnapshotTimestamp());
+        BackupJob.formatSnapshotName(getId()), getSnapshotTimestamp());
   }
 
   List<Integer> listMissingRanges() throws IOException {
@@ -196,6 +269,12 @@ final class ObjectBackup {
     objects.writeRecord(directory + "head", HEAD_CODEC, new Head(resolvedTimestamp));
   }
 
+  /** Records where a run has ended, under a name that no delayed write of the head can lower. */
+  void recordEnd(long resolvedTimestamp) throws IOException {
+    objects.writeRecord(
+        directory + "ends/" + resolvedTimestamp, HEAD_CODEC, new Head(resolvedTimestamp));
+  }
+
   /**
    * Returns an index that reads the ranges on demand. It ends at the first missing segment, or if
    * it {@code verifiesChanges} at the first damaged one.
@@ -223,6 +302,12 @@ final class ObjectBackup {
   private void addSegments(BackupIndex index, boolean verifiesChanges) throws IOException {
     // The head is read first, because a running backup writes it second.
     Head head = objects.findRecord(directory + "head", HEAD_CODEC);
+    long endTimestamp = head == null ? Long.MAX_VALUE : head.resolvedTimestamp();
+    for (String name : objects.store().listObjects(directory + "ends")) {
+      if (name.matches("\\d{1,18}")) {
+        endTimestamp = Math.max(endTimestamp, Long.parseLong(name));
+      }
+    }
     for (Segment segment : listLongestChain()) {
       StoredBlocks blocks =
           () -> objects.readRecord(directory + "changes/" + segment.name(), BLOCKS_CODEC).blocks();
@@ -234,7 +319,7 @@ final class ObjectBackup {
           segment.resolvedTimestamp());
     }
     long resolvedTimestamp = index.getState().resolvedTimestamp();
-    if (head == null || head.resolvedTimestamp() > resolvedTimestamp) {
+    if (endTimestamp > resolvedTimestamp) {
       throw new IOException(
           "backup "
               + objects.location()

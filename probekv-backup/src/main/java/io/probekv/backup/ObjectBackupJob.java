@@ -2,6 +2,7 @@ package io.probekv.backup;
 
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.ProbeKvException;
+import io.probekv.client.ScanPage;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.internal.Conversions;
 import io.probekv.protocol.ErrorCode;
@@ -9,7 +10,6 @@ import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.SnapshotInfo;
 import io.probekv.protocol.backup.BackupJob;
 import io.probekv.protocol.backup.RangeTask;
-import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.transport.RequestFailedException;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  * own, so a later leader continues from the object store and the shards' write mode.
  */
 final class ObjectBackupJob implements RestoreRun.Source {
-  /** A failed export can resume for this long. */
+  /** For this long after its stop, a continuous backup tries to save its last changes. */
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Bounds an export, and the wait of a failed continuous backup for its next job. */
   private static final Duration SNAPSHOT_KEEP = Duration.ofDays(1);
 
   /** A thread holds up to three copies of an object, and often waits for the object store. */
@@ -55,11 +58,9 @@ final class ObjectBackupJob implements RestoreRun.Source {
 
   /** Blocks until the job has its result in {@code context}. */
   static void runJob(ServerAccess server, BackupJob job, JobContext context) {
-    S3ObjectStore.RetryListener listener =
-        message -> {
-          context.requireRunning();
-          context.getMessages().println(message);
-        };
+    Duration stopTimeout =
+        job.spec().kind() == BackupJob.Kind.CONTINUOUS_BACKUP ? STOP_TIMEOUT : Duration.ZERO;
+    S3ObjectStore.RetryListener listener = message -> context.recordRetry(message, stopTimeout);
     try (BackupObjects objects = server.openObjects(job.spec().location(), listener);
         ProbeKvClient client = server.connectClient()) {
       context.setResult(
@@ -80,11 +81,23 @@ final class ObjectBackupJob implements RestoreRun.Source {
       try {
         return switch (job.spec().kind()) {
           case BACKUP -> writeBackup();
-          case CONTINUOUS_BACKUP -> writeContinuousBackup();
+          case CONTINUOUS_BACKUP -> {
+            server.heap().admitContinuousBackup(context);
+            try {
+              yield writeContinuousBackup();
+            } finally {
+              server.heap().releaseContinuousBackup();
+            }
+          }
           case RESTORE ->
               new RestoreRun(client, server.createClientOptions(), job.spec().restore(), job.id())
                   .restoreBackup(this);
-          case VERIFICATION -> BackupVerifier.describeIntactBackup(verifyBackup());
+          case VERIFICATION -> {
+            BackupIndex index = verifyBackup();
+            yield server
+                .heap()
+                .runWithThreadPermit(() -> BackupVerifier.describeIntactBackup(index));
+          }
         };
       } catch (ProbeKvException | RequestFailedException e) {
         if (e instanceof ProbeKvException failure && failure.getCode() == ErrorCode.ERR) {
@@ -115,12 +128,14 @@ final class ObjectBackupJob implements RestoreRun.Source {
 
   private String writeBackup() throws IOException, InterruptedException {
     ObjectBackup earlier = findEarlierBackup();
-    ObjectBackup backup = earlier != null ? earlier : createBackup();
+    // The snapshot of an earlier job lacks the commits that were acknowledged since.
+    boolean isResumed = earlier != null && earlier.getId() == job.id();
+    ObjectBackup backup = isResumed ? Objects.requireNonNull(earlier) : createBackup(earlier);
     long keyCount = exportRanges(backup);
     return String.format(
         Locale.ROOT,
         "Backed up %s%,d keys as of %s to %s",
-        earlier != null ? "the remaining " : "",
+        isResumed ? "the remaining " : "",
         keyCount,
         FeedCursor.toInstant(backup.getSnapshotTimestamp()),
         objects.location());
@@ -141,12 +156,11 @@ final class ObjectBackupJob implements RestoreRun.Source {
     run.stopWhen(context::isStopRequested);
     run.openBackup(true);
     run.copyCluster(true);
-    destination.saveChanges();
     return objects.location() + " is " + destination.getState().describeRestorableRange();
   }
 
   /**
-   * Returns the backup to continue, or null to start one. Throws if that would replace a good one.
+   * Returns the backup to continue or to replace, or null. Throws if the location has any other.
    */
   private @Nullable ObjectBackup findEarlierBackup() throws IOException {
     ObjectBackup earlier = ObjectBackup.findBackup(objects);
@@ -154,20 +168,27 @@ final class ObjectBackupJob implements RestoreRun.Source {
       return null;
     }
     boolean isContinuous = job.spec().kind() == BackupJob.Kind.CONTINUOUS_BACKUP;
-    boolean isComplete = earlier.listMissingRanges().isEmpty();
-    boolean hasSnapshot = findSnapshot(earlier.getId()) != null;
     if (earlier.getHeader().start().clusterId() != client.getClusterMap().clusterId()
-        || earlier.getHeader().isContinuous() != isContinuous
-        || (isComplete && !isContinuous && !hasSnapshot && earlier.getId() != job.id())) {
-      throw new IllegalStateException(
-          objects.location()
-              + " already has a backup, of cluster "
-              + ClusterMap.formatClusterId(earlier.getHeader().start().clusterId())
-              + " at "
-              + FeedCursor.toInstant(earlier.getSnapshotTimestamp())
-              + "; back up to a new location");
+        || earlier.getHeader().isContinuous() != isContinuous) {
+      throw earlier.createOccupiedError();
     }
-    if (!isComplete && !hasSnapshot) {
+    if (!isContinuous && earlier.getId() != job.id()) {
+      if (!earlier.isReplaceable()) {
+        throw earlier.createOccupiedError();
+      }
+      // Only from cluster version 4 on does the feed have a scope, and every server read a
+      // successor.
+      if (client.getFeedAdmin().fetchSummary().scope() == null) {
+        throw new IllegalStateException(
+            objects.location()
+                + " has an incomplete backup, which can be replaced only after 'probekv upgrade finalize'; back up to a new location");
+      }
+      return earlier;
+    }
+    // The snapshot is deleted after the last range is written, so it is looked for first.
+    SnapshotInfo snapshot = findSnapshot(earlier.getId());
+    if ((snapshot == null || snapshot.timestamp() != earlier.getSnapshotTimestamp())
+        && !earlier.listMissingRanges().isEmpty()) {
       throw new IllegalStateException(
           objects.location()
               + " has an incomplete backup whose snapshot was deleted, dropped or has expired; back up to a new location");
@@ -177,15 +198,24 @@ final class ObjectBackupJob implements RestoreRun.Source {
 
   private @Nullable SnapshotInfo findSnapshot(long backupId) {
     return client.getSnapshotAdmin().list().stream()
-        .filter(snapshot -> snapshot.name().equals(ObjectBackup.formatSnapshotName(backupId)))
+        .filter(snapshot -> snapshot.name().equals(BackupJob.formatSnapshotName(backupId)))
         .filter(snapshot -> snapshot.state() != SnapshotInfo.State.DROPPED)
         .findAny()
         .orElse(null);
   }
 
+  /** The job's lease has every change after {@code feedTimestamp}. */
+  ObjectBackup createContinuousBackup(long feedTimestamp) throws IOException {
+    ObjectBackup.recordFeedTimestamp(objects, job.id(), feedTimestamp);
+    return createBackup(null);
+  }
+
   /** Takes the snapshot, unless an earlier coordinator has, and writes the header. */
-  ObjectBackup createBackup() throws IOException {
-    String name = ObjectBackup.formatSnapshotName(job.id());
+  private ObjectBackup createBackup(@Nullable ObjectBackup replaced) throws IOException {
+    if (replaced != null) {
+      deleteSnapshot(replaced.getId());
+    }
+    String name = BackupJob.formatSnapshotName(job.id());
     SnapshotInfo snapshot = findSnapshot(job.id());
     try {
       snapshot =
@@ -197,17 +227,22 @@ final class ObjectBackupJob implements RestoreRun.Source {
       }
     }
     try {
-      client.runTransactionWithoutResult(
-          SnapshotScanner.OPTIONS.withSnapshot(name, snapshot.timestamp()),
-          transaction ->
-              transaction.scan(
-                  RestoreIntervals.MARKER_PREFIX.toString(), BackupRun::refuseRestoreMarker));
+      ScanPage markers =
+          SnapshotScanner.readFirstKeys(
+              client,
+              SnapshotScanner.OPTIONS.withSnapshot(name, snapshot.timestamp()),
+              RestoreIntervals.MARKER_PREFIX);
+      markers.entries().forEach(BackupRun::refuseRestoreMarker);
       return ObjectBackup.createBackup(
           objects,
           new ObjectBackup.Header(
               new BackupBlock.Header(
-                  client.getClusterMap().clusterId(), job.id(), snapshot.timestamp()),
-              job.spec().kind() == BackupJob.Kind.CONTINUOUS_BACKUP));
+                  client.getClusterMap().clusterId(),
+                  job.id(),
+                  snapshot.timestamp(),
+                  markers.scope()),
+              job.spec().kind() == BackupJob.Kind.CONTINUOUS_BACKUP),
+          replaced);
     } catch (IOException | IllegalStateException e) {
       deleteSnapshot(job.id());
       throw e;
@@ -219,7 +254,7 @@ final class ObjectBackupJob implements RestoreRun.Source {
     AtomicLong keyCount = new AtomicLong();
     try {
       distributeRanges(
-          createTask(RangeTask.Action.EXPORT, backup, 0, 0),
+          createTask(RangeTask.Action.EXPORT, backup, null),
           "Backing up",
           backup.listMissingRanges(),
           result -> keyCount.addAndGet(result.keyCount()));
@@ -230,13 +265,14 @@ final class ObjectBackupJob implements RestoreRun.Source {
       throw e;
     }
     deleteSnapshot(backup.getId());
+    backup.requireUnreplaced();
     return keyCount.get();
   }
 
   /** An interrupted coordinator has a successor, which needs the snapshot. */
   private void deleteSnapshot(long backupId) {
     if (!Thread.currentThread().isInterrupted()) {
-      client.getSnapshotAdmin().delete(ObjectBackup.formatSnapshotName(backupId));
+      client.getSnapshotAdmin().delete(BackupJob.formatSnapshotName(backupId));
     }
   }
 
@@ -244,9 +280,9 @@ final class ObjectBackupJob implements RestoreRun.Source {
   public BackupIndex verifyBackup() throws IOException, InterruptedException {
     ObjectBackup backup = ObjectBackup.openBackup(objects);
     restoredBackup = backup;
-    BackupIndex index = backup.openIndex(true);
+    BackupIndex index = server.heap().runWithThreadPermit(() -> backup.openIndex(true));
     distributeRanges(
-        createTask(RangeTask.Action.VERIFY, backup, 0, 0),
+        createTask(RangeTask.Action.VERIFY, backup, null),
         "Verifying",
         SlotRanges.listIndexes(job.spec().restore().prefix()),
         index::setKeyCount);
@@ -257,18 +293,14 @@ final class ObjectBackupJob implements RestoreRun.Source {
   public void loadRanges(RestoreRun.LoadRequest request, Consumer<RangeTask.Result> onLoaded)
       throws IOException, InterruptedException {
     distributeRanges(
-        createTask(
-            RangeTask.Action.LOAD,
-            Objects.requireNonNull(restoredBackup),
-            request.timestamp(),
-            request.ownerId()),
+        createTask(RangeTask.Action.LOAD, Objects.requireNonNull(restoredBackup), request),
         "Restoring",
         request.rangeIndexes(),
         onLoaded);
   }
 
   private RangeTask createTask(
-      RangeTask.Action action, ObjectBackup backup, long timestamp, long ownerId) {
+      RangeTask.Action action, ObjectBackup backup, RestoreRun.@Nullable LoadRequest load) {
     return new RangeTask(
         new SecureRandom().nextLong(),
         action,
@@ -276,8 +308,15 @@ final class ObjectBackupJob implements RestoreRun.Source {
         backup.getId(),
         job.spec().threadCount() != 0 ? job.spec().threadCount() : DEFAULT_THREAD_COUNT,
         job.spec().restore().prefix(),
-        timestamp,
-        ownerId);
+        load == null ? 0 : load.timestamp(),
+        load == null ? 0 : load.ownerId(),
+        load == null ? 0 : load.startTimestamp(),
+        load == null ? List.of() : load.skippedSlots());
+  }
+
+  @Override
+  public void requireRunning() throws IOException {
+    context.requireRunning();
   }
 
   private void distributeRanges(

@@ -26,7 +26,8 @@ public final class ObjectBackupService implements BackupService {
   public static final class Factory implements BackupService.Provider {
     @Override
     public BackupService createService(Settings settings) {
-      return new ObjectBackupService(new ServerAccess(settings));
+      return new ObjectBackupService(
+          new ServerAccess(settings, new HeapBudget(Runtime.getRuntime().maxMemory())));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.probekv.backup;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,11 +15,14 @@ final class ObjectDestination extends BackupDestination {
   /** Each segment costs two requests. */
   private static final long SEGMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final long OWNER_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final ObjectBackupJob job;
   private final List<BackupBlock.Changes> unsavedChanges = new ArrayList<>();
   private @Nullable ObjectBackup backup;
   private long unsavedBytes;
   private long nextSegmentNanos = System.nanoTime();
+  private long nextOwnerCheckNanos = System.nanoTime();
   private volatile long savedTimestamp;
   private volatile boolean hasAllRanges;
 
@@ -39,7 +43,10 @@ final class ObjectDestination extends BackupDestination {
     if (damage != null) {
       throw new IOException(damage.getMessage() + "; back up to a new location", damage);
     }
-    savedTimestamp = index.getState().resolvedTimestamp();
+    savedTimestamp =
+        index.listChangeBlocks().isEmpty()
+            ? backup.readFeedTimestamp()
+            : index.getState().resolvedTimestamp();
     setOutput(index.getState(), this::bufferChanges);
     return index.getState();
   }
@@ -52,8 +59,25 @@ final class ObjectDestination extends BackupDestination {
   /** The backup starts at its snapshot, which follows the start of the lease. */
   @Override
   void startBackup(BackupBlock.Header header) throws IOException {
-    backup = job.createBackup();
+    backup = job.createContinuousBackup(header.startTimestamp());
     resumeBackup();
+  }
+
+  /** The lease is the job's. A retry or a successor needs it, unless that would fail alike. */
+  @Override
+  boolean isFinalFailure(Exception failure) {
+    return failure instanceof IllegalStateException
+        || (failure instanceof IOException && !(failure instanceof InterruptedIOException));
+  }
+
+  @Override
+  long getFeedTimestamp() {
+    return savedTimestamp;
+  }
+
+  @Override
+  long getFeedCreditBytes() {
+    return HeapBudget.FEED_CREDIT_BYTES;
   }
 
   @Override
@@ -78,7 +102,18 @@ final class ObjectDestination extends BackupDestination {
     }
   }
 
-  void saveChanges() throws IOException {
+  @Override
+  void finishChanges() throws IOException {
+    saveChanges();
+    Objects.requireNonNull(backup).recordEnd(savedTimestamp);
+    backup.requireUnreplaced();
+  }
+
+  private void saveChanges() throws IOException {
+    if (System.nanoTime() - nextOwnerCheckNanos >= 0) {
+      nextOwnerCheckNanos = System.nanoTime() + OWNER_CHECK_INTERVAL_NANOS;
+      Objects.requireNonNull(backup).requireUnreplaced();
+    }
     if (!unsavedChanges.isEmpty()) {
       nextSegmentNanos = System.nanoTime() + SEGMENT_INTERVAL_NANOS;
       Objects.requireNonNull(backup).writeSegment(unsavedChanges);
@@ -95,7 +130,9 @@ final class ObjectDestination extends BackupDestination {
 
   /** Returns the latest timestamp that can be restored, or 0. Any thread may call it. */
   long getRestorableTimestamp() {
-    return hasAllRanges ? savedTimestamp : 0;
+    return hasAllRanges
+        ? Math.max(savedTimestamp, Objects.requireNonNull(backup).getSnapshotTimestamp())
+        : 0;
   }
 
   @Override

@@ -13,6 +13,9 @@ interface ObjectStore extends Closeable {
   /** Creates or replaces an object atomically. */
   void putObject(String name, byte[] contents) throws IOException;
 
+  /** Creates an object, unless it exists. A store without conditional writes replaces it. */
+  void putObjectIfAbsent(String name, byte[] contents) throws IOException;
+
   /** Lists the names that start with {@code directory} and a slash, without those. */
   List<String> listObjects(String directory) throws IOException;
 }

@@ -16,14 +16,17 @@ final class RangeComparer {
   /** The clocks of two machines may differ in rate by 1 part in this many. */
   private static final long DRIFT_DIVISOR = 1000;
 
+  private final RestorePoint point;
   private final RangeReader reader;
   private final long startTimestamp;
 
   /** How much of its TTL a key can have used at the scan's snapshot. */
   private long maxAgeMs;
 
-  private RangeComparer(RangeReader reader, long startTimestamp) {
-    this.reader = reader;
+  private RangeComparer(RestorePoint point, int rangeIndex, long startTimestamp)
+      throws IOException {
+    this.point = point;
+    reader = point.openRange(rangeIndex);
     this.startTimestamp = startTimestamp;
   }
 
@@ -44,8 +47,7 @@ final class RangeComparer {
             progress,
             scanner ->
                 Optional.ofNullable(
-                    new RangeComparer(point.openRange(rangeIndex), startTimestamp)
-                        .findDifference(scanner)));
+                    new RangeComparer(point, rangeIndex, startTimestamp).findDifference(scanner)));
     if (difference.isPresent()) {
       throw new IOException("key " + difference.get() + " differs from the backup after its load");
     }
@@ -61,7 +63,8 @@ final class RangeComparer {
               - startTimestamp / 1000;
       maxAgeMs = ageMs + ageMs / DRIFT_DIVISOR + AGE_TOLERANCE_MS;
       for (ScanEntry actual : page.entries()) {
-        if (actual.key().startsWith(RestoreIntervals.MARKER_PREFIX)) {
+        if (actual.key().startsWith(RestoreIntervals.MARKER_PREFIX)
+            || point.isSkipped(actual.key())) {
           continue;
         }
         while (expected != null && expected.key().compareTo(actual.key()) < 0) {

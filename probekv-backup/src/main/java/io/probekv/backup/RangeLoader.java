@@ -22,16 +22,26 @@ final class RangeLoader {
   private static final int MIN_PENDING_BATCHES = 2;
   private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(10);
 
+  private final ProbeKvClient client;
   private final ShardControl shards;
   private final RestorePoint point;
   private final long ownerId;
   private final IntConsumer onKeysLoaded;
 
   RangeLoader(ProbeKvClient client, RestorePoint point, long ownerId, IntConsumer onKeysLoaded) {
+    this.client = client;
     shards = ShardControl.of(client);
     this.point = point;
     this.ownerId = ownerId;
     this.onKeysLoaded = onKeysLoaded;
+  }
+
+  /** Like {@link #loadRange}, and throws unless the cluster's range then equals the backup's. */
+  long loadAndCompareRange(int rangeIndex, long startTimestamp, ProgressReporter progress)
+      throws IOException {
+    long keyCount = loadRange(rangeIndex);
+    RangeComparer.compareRange(client, point, rangeIndex, startTimestamp, progress);
+    return keyCount;
   }
 
   /** Returns the range's number of keys, once all are committed. Thread-safe. */

@@ -89,7 +89,7 @@ final class RangeReader {
             applyChanges(
                 changed.getKey(), order == 0 ? snapshotEntries.remove() : null, changed.getValue());
       }
-      if (entry != null) {
+      if (entry != null && !point.isSkipped(entry.key())) {
         return entry;
       }
     }

@@ -8,6 +8,8 @@ import io.probekv.protocol.backup.RangeTask;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.Reply;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -92,7 +94,7 @@ final class RangeWorker {
       case EXPORT -> {
         PageLimiter limiter =
             new PageLimiter(
-                task.threadCount(),
+                getThreadCount(),
                 new ServerLoad(server.settings().getQueueingDelayMicros())::checkBusy,
                 () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
         processEach(batch, index -> exportRange(client, backup, limiter, index));
@@ -120,9 +122,13 @@ final class RangeWorker {
                 batch,
                 ServerAccess.MAX_BUFFERED_BYTES,
                 ServerAccess.getTemporaryDirectory())) {
+          point.skipSlots(task.skippedSlots());
+          RangeLoader loader = new RangeLoader(client, point, task.ownerId(), keyCount::addAndGet);
+          ProgressReporter silent =
+              new ProgressReporter(new PrintWriter(Writer.nullWriter()), "Restoring", batch.size());
           processEach(
               batch,
-              new RangeLoader(client, point, task.ownerId(), keyCount::addAndGet)::loadRange);
+              rangeIndex -> loader.loadAndCompareRange(rangeIndex, task.startTimestamp(), silent));
         }
       }
     }
@@ -130,7 +136,15 @@ final class RangeWorker {
 
   private void processEach(List<Integer> batch, SlotRanges.CountingTask rangeTask)
       throws IOException, InterruptedException {
-    SlotRanges.countKeys(batch, task.threadCount(), rangeTask, results::add);
+    SlotRanges.countKeys(
+        batch,
+        getThreadCount(),
+        index -> server.heap().runWithThreadPermit(() -> rangeTask.processRange(index)),
+        results::add);
+  }
+
+  private int getThreadCount() {
+    return Math.min(task.threadCount(), server.heap().getMaxThreadCount());
   }
 
   private long exportRange(
@@ -144,6 +158,7 @@ final class RangeWorker {
       limiter.acquirePermit();
       try {
         ScanPage page = SlotRanges.awaitValue(readPage(client, backup, cursor));
+        backup.getHeader().start().requireScope(page);
         cursor = page.nextCursor();
         block = BackupBlock.Keys.ofPage(rangeIndex, pageIndex, page);
       } finally {

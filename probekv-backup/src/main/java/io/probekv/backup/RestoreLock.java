@@ -13,6 +13,7 @@ import io.probekv.protocol.wire.Since;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
@@ -64,6 +65,11 @@ final class RestoreLock {
           backup, timestamp, startTimestamp, jobId, newPhase, epochId, loadedRanges, keyCount);
     }
 
+    Progress withJobId(long newJobId) {
+      return new Progress(
+          backup, timestamp, startTimestamp, newJobId, phase, epochId, loadedRanges, keyCount);
+    }
+
     Progress withRanges(long newEpochId, BitSet ranges, long newKeyCount) {
       return new Progress(
           backup,
@@ -82,6 +88,7 @@ final class RestoreLock {
   private final long ownerId = new SecureRandom().nextLong() | 1;
   private final List<WriteMode> initialModes;
   private volatile @Nullable Progress progress;
+  private List<RangeTask.Slots> skippedSlots = List.of();
   private long nextSaveNanos = System.nanoTime();
 
   /** Reads the shards' modes. Throws if the cluster is a standby, or is fenced. */
@@ -147,11 +154,20 @@ final class RestoreLock {
   }
 
   /** Continues the {@code earlier} restore. Returns false if its run has loaded every key. */
-  boolean takeOver(Progress earlier) throws IOException {
-    progress = earlier;
+  boolean takeOver(Progress earlier, long jobId) throws IOException {
+    progress = earlier.withJobId(jobId);
     List<WriteMode> modes = replaceOwners(initialModes);
-    if (modes.stream().anyMatch(mode -> hasPhase(mode, Phase.COMPLETE))) {
-      return false;
+    for (WriteMode mode : modes) {
+      Progress complete = isComplete(mode) ? decodeProgress(mode) : null;
+      if (complete != null && complete.epochId() == getEpochId()) {
+        progress = complete.withJobId(jobId);
+        return false;
+      }
+    }
+    if (modes.stream().anyMatch(this::isComplete)) {
+      // An accepted loss has taken the other shards back to the middle of the restore.
+      skippedSlots = listCompleteSlots();
+      progress = getProgress().withRanges(getEpochId(), new BitSet(), 0);
     }
     if (modes.stream().anyMatch(mode -> hasPhase(mode, Phase.CANCELLED))) {
       throw new IllegalStateException(
@@ -159,6 +175,34 @@ final class RestoreLock {
     }
     requireOwn(modes);
     return true;
+  }
+
+  private List<RangeTask.Slots> listCompleteSlots() throws IOException {
+    List<RangeTask.Slots> slots = new ArrayList<>();
+    int firstSlot = 0;
+    for (ShardResult shard :
+        SlotRanges.awaitValue(shards.sendToAll(new ShardRequest.GetState(), QUERY_TIMEOUT))) {
+      if (isComplete(shard.mode())) {
+        slots.add(new RangeTask.Slots(firstSlot, shard.endSlot()));
+      }
+      firstSlot = shard.endSlot();
+    }
+    return slots;
+  }
+
+  /** Returns the slots that an earlier run has opened to writes, which a load would undo. */
+  List<RangeTask.Slots> getSkippedSlots() {
+    return skippedSlots;
+  }
+
+  /** Returns whether {@code mode} is the end of this restore, and not of an earlier one. */
+  private boolean isComplete(WriteMode mode) {
+    Progress other = decodeProgress(mode);
+    return other != null
+        && other.phase() == Phase.COMPLETE
+        && other.backup().isSameBackup(getProgress().backup())
+        && other.timestamp() == getProgress().timestamp()
+        && mode.prefix().equals(prefix);
   }
 
   /** Ends any restore, and returns false if there was none. */
@@ -179,7 +223,7 @@ final class RestoreLock {
   void setPhase(Phase phase) throws IOException {
     requireOwn(
         setPhaseWherePossible(phase).stream()
-            .filter(mode -> phase != Phase.COMPLETE || !hasPhase(mode, Phase.COMPLETE))
+            .filter(mode -> phase != Phase.COMPLETE || !isComplete(mode))
             .toList());
   }
 
@@ -224,7 +268,10 @@ final class RestoreLock {
   boolean coversKey(Key key) throws IOException {
     List<WriteMode> modes = listModes(shards.sendToAll(new ShardRequest.GetState(), QUERY_TIMEOUT));
     requireOwn(modes);
-    return modes.stream().allMatch(mode -> mode.coversKey(key));
+    return modes.stream().filter(this::isOwn).allMatch(mode -> mode.coversKey(key))
+        && skippedSlots.stream()
+            .noneMatch(
+                slots -> slots.firstSlot() <= key.getSlot() && key.getSlot() < slots.endSlot());
   }
 
   private List<WriteMode> replaceOwners(List<WriteMode> modes) throws IOException {
@@ -262,7 +309,8 @@ final class RestoreLock {
   }
 
   private void requireOwn(List<WriteMode> modes) {
-    if (!modes.stream().allMatch(this::isOwn)) {
+    if (!modes.stream()
+        .allMatch(mode -> isOwn(mode) || (!skippedSlots.isEmpty() && isComplete(mode)))) {
       throw new SupersededException();
     }
   }

@@ -2,6 +2,7 @@ package io.probekv.backup;
 
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.backup.RangeTask;
 import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.IdlePeriod;
 import java.io.Closeable;
@@ -24,6 +25,7 @@ final class RestorePoint implements Closeable {
   final ChangeBuckets changes;
   private final List<IdlePeriod> idlePeriods = new ArrayList<>();
   private final BitSet ranges = new BitSet();
+  private final BitSet skippedSlots = new BitSet();
 
   /** Collects the changes of {@code rangeIndexes}. {@code timestamp} must be restorable. */
   RestorePoint(
@@ -79,6 +81,16 @@ final class RestorePoint implements Closeable {
         changes.addChange(new ChangeBuckets.Change(commitTimestamp, write));
       }
     }
+  }
+
+  /** Omits the keys of {@code intervals}. It precedes {@link #openRange}. */
+  void skipSlots(List<RangeTask.Slots> intervals) {
+    intervals.forEach(
+        slots -> skippedSlots.set(slots.firstSlot(), Math.min(slots.endSlot(), Key.SLOT_COUNT)));
+  }
+
+  boolean isSkipped(Key key) {
+    return skippedSlots.get(key.getSlot());
   }
 
   long getSnapshotTimestamp(int rangeIndex) {

@@ -34,12 +34,16 @@ public final class RestoreRun {
     /** Loads each range of {@code request}, and reports it once. */
     void loadRanges(LoadRequest request, Consumer<RangeTask.Result> onLoaded)
         throws IOException, InterruptedException;
+
+    /** Throws if the operator has stopped the restore. */
+    default void requireRunning() throws IOException {}
   }
 
   /**
    * The ranges of a verified backup to load as of its {@code timestamp}.
    *
    * @param startTimestamp that of {@link RestoreLock.Progress}
+   * @param skippedSlots those that must be neither loaded nor compared
    */
   public record LoadRequest(
       BackupIndex index,
@@ -47,15 +51,19 @@ public final class RestoreRun {
       Key prefix,
       List<Integer> rangeIndexes,
       long ownerId,
-      long startTimestamp) {
+      long startTimestamp,
+      List<RangeTask.Slots> skippedSlots) {
     RestorePoint openPoint(Path temporaryDirectory) throws IOException {
-      return new RestorePoint(
-          index,
-          timestamp,
-          prefix,
-          rangeIndexes,
-          RestorePoint.MAX_BUFFERED_BYTES,
-          temporaryDirectory);
+      RestorePoint point =
+          new RestorePoint(
+              index,
+              timestamp,
+              prefix,
+              rangeIndexes,
+              RestorePoint.MAX_BUFFERED_BYTES,
+              temporaryDirectory);
+      point.skipSlots(skippedSlots);
+      return point;
     }
   }
 
@@ -92,10 +100,15 @@ public final class RestoreRun {
     long timestamp = chooseTimestamp(index, earlier);
     if (unfinished != null
         && earlier != null
-        && !(earlier.backup().equals(index.getState().header())
+        && !(earlier.backup().isSameBackup(index.getState().header())
             && earlier.timestamp() == timestamp
             && unfinished.prefix().equals(options.prefix()))) {
       throw createUnfinishedError();
+    }
+    if (index.getState().header().isFiltered() && !options.allowsPartialData()) {
+      throw new IllegalStateException(
+          index.getName()
+              + " has only the keys that match its user's key patterns, and so only parts of some transactions; to restore those, pass --allow-partial");
     }
     String interval = RestoreIntervals.readFrom(index).findInterval(timestamp);
     if (interval != null && !options.allowsPartialData()) {
@@ -106,14 +119,20 @@ public final class RestoreRun {
               + interval
               + "; choose another --time, or pass --allow-partial");
     }
+    source.requireRunning();
     TargetTime.advancePast(client, clientOptions, options.prefix(), timestamp);
+    source.requireRunning();
     if (earlier == null) {
       startRestore(lock, index, timestamp);
     }
-    if (earlier == null || lock.takeOver(earlier)) {
+    if (earlier == null || lock.takeOver(earlier, jobId)) {
       loadKeys(lock, source, index, interval != null);
     }
     lock.setPhase(RestoreLock.Phase.COMPLETE);
+    if (lock.getEpochId() != lock.getProgress().epochId()) {
+      throw new IllegalStateException(
+          "the cluster has accepted a loss while the restore ended, and may lack keys; restore into a new cluster");
+    }
     return describeSuccess(
         lock.getProgress().keyCount(), index.getWallClocks().convertToUnixMicros(timestamp));
   }
@@ -164,20 +183,10 @@ public final class RestoreRun {
                 + "%016x-%s".formatted(index.getState().header().backupId(), timestamp));
     try {
       writeMarker(lock, new Write.Put(marker, new byte[] {'1'}, 0));
-      do {
-        BitSet loaded = BitSet.valueOf(lock.getProgress().loadedRanges());
-        List<Integer> missing =
-            SlotRanges.listIndexes(options.prefix()).stream().filter(i -> !loaded.get(i)).toList();
-        source.loadRanges(
-            new LoadRequest(
-                index,
-                timestamp,
-                options.prefix(),
-                missing,
-                lock.getOwnerId(),
-                lock.getProgress().startTimestamp()),
-            lock::recordRange);
-      } while (!lock.confirmRanges());
+      boolean isLoaded = false;
+      while (!isLoaded) {
+        isLoaded = tryLoadMissingRanges(lock, source, index);
+      }
       // The prefix may have excluded the marker of the source's incomplete restore.
       if (!isPartial || RestoreIntervals.MARKER_PREFIX.startsWith(options.prefix())) {
         writeMarker(lock, new Write.Delete(marker));
@@ -191,9 +200,37 @@ public final class RestoreRun {
     }
   }
 
+  /** Returns false if the cluster has accepted a loss, so that every range must be loaded again. */
+  private boolean tryLoadMissingRanges(RestoreLock lock, Source source, BackupIndex index)
+      throws IOException, InterruptedException {
+    RestoreLock.Progress progress = lock.getProgress();
+    BitSet loaded = BitSet.valueOf(progress.loadedRanges());
+    try {
+      source.loadRanges(
+          new LoadRequest(
+              index,
+              progress.timestamp(),
+              options.prefix(),
+              SlotRanges.listIndexes(options.prefix()).stream()
+                  .filter(i -> !loaded.get(i))
+                  .toList(),
+              lock.getOwnerId(),
+              progress.startTimestamp(),
+              lock.getSkippedSlots()),
+          lock::recordRange);
+    } catch (IOException e) {
+      // A loss between a range's load and its comparison fails that.
+      if (lock.confirmRanges()) {
+        throw e;
+      }
+      return false;
+    }
+    return lock.confirmRanges();
+  }
+
   private void writeMarker(RestoreLock lock, Write write) throws IOException {
     if (!lock.coversKey(write.key())) {
-      // Before cluster version 4, a mode with a prefix covers no marker.
+      // The marker's shard is complete, or has a mode of cluster version 3 with a prefix.
       client.runTransactionWithoutResult(
           TransactionOptions.DEFAULT.withIdempotent(true), transaction -> transaction.write(write));
       return;
@@ -209,7 +246,7 @@ public final class RestoreRun {
       throws IOException {
     BackupState state = index.getState();
     Long requested =
-        earlier != null && earlier.backup().equals(state.header())
+        earlier != null && earlier.backup().isSameBackup(state.header())
             ? Long.valueOf(earlier.timestamp())
             : null;
     if (!options.time().isEmpty()) {

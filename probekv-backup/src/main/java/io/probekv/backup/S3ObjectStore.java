@@ -5,8 +5,10 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,8 +26,10 @@ import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** An {@link ObjectStore} on the AWS SDK, which repeats each request through an outage. */
 final class S3ObjectStore implements ObjectStore {
@@ -36,6 +40,7 @@ final class S3ObjectStore implements ObjectStore {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(5);
   private static final long MAX_RETRY_DELAY_MS = 2000;
   private static final Set<Integer> TRANSIENT_STATUS_CODES = Set.of(408, 409, 429);
+  private static final Set<String> TRANSIENT_ERROR_CODES = Set.of("RequestTimeout", "BadDigest");
 
   /** Learns of each failure that is followed by another attempt. It may throw to end them. */
   interface RetryListener {
@@ -123,31 +128,68 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void putObject(String name, byte[] contents) throws IOException {
+    sendWithRetries("write", name, () -> uploadObject(name, contents, null));
+  }
+
+  @Override
+  public void putObjectIfAbsent(String name, byte[] contents) throws IOException {
     sendWithRetries(
         "write",
         name,
-        () ->
-            client.putObject(
-                request -> request.bucket(location.bucket()).key(location.prefix() + name),
-                RequestBody.fromContentProvider(
-                    () -> new ByteArrayInputStream(contents),
-                    contents.length,
-                    "application/octet-stream")));
+        () -> {
+          try {
+            return uploadObject(name, contents, "*");
+          } catch (S3Exception e) {
+            if (e.statusCode() == HttpURLConnection.HTTP_PRECON_FAILED) {
+              return false;
+            }
+            if (e.statusCode() == HttpURLConnection.HTTP_NOT_IMPLEMENTED) {
+              return downloadObject(name) == null && uploadObject(name, contents, null);
+            }
+            throw e;
+          }
+        });
+  }
+
+  /** A bucket with Object Lock refuses an upload without a checksum. */
+  private boolean uploadObject(String name, byte[] contents, @Nullable String ifNoneMatch) {
+    client.putObject(
+        request ->
+            request
+                .bucket(location.bucket())
+                .key(location.prefix() + name)
+                .ifNoneMatch(ifNoneMatch)
+                .contentMD5(Md5Utils.md5AsBase64(contents)),
+        RequestBody.fromContentProvider(
+            () -> new ByteArrayInputStream(contents), contents.length, "application/octet-stream"));
+    return true;
   }
 
   @Override
   public List<String> listObjects(String directory) throws IOException {
     String prefix = location.prefix() + directory + "/";
-    return sendWithRetries(
-        "list",
-        directory,
-        () ->
-            client
-                .listObjectsV2Paginator(request -> request.bucket(location.bucket()).prefix(prefix))
-                .contents()
-                .stream()
-                .map(object -> object.key().substring(prefix.length()))
-                .toList());
+    List<String> names = new ArrayList<>();
+    String nextToken = null;
+    do {
+      String token = nextToken;
+      ListObjectsV2Response page =
+          sendWithRetries("list", directory, () -> listPage(prefix, token));
+      page.contents().forEach(object -> names.add(object.key().substring(prefix.length())));
+      nextToken = page.isTruncated() ? page.nextContinuationToken() : null;
+    } while (nextToken != null);
+    return names;
+  }
+
+  /** The SDK reads a reply whose body is missing as an empty page. */
+  private ListObjectsV2Response listPage(String prefix, @Nullable String token) throws IOException {
+    ListObjectsV2Response page =
+        client.listObjectsV2(
+            request -> request.bucket(location.bucket()).prefix(prefix).continuationToken(token));
+    if (page.isTruncated() == null
+        || (page.isTruncated() && page.nextContinuationToken() == null)) {
+      throw new IOException("the reply is incomplete");
+    }
+    return page;
   }
 
   private <T> T sendWithRetries(String verb, String name, Request<T> request) throws IOException {
@@ -182,11 +224,16 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   private static boolean isTransient(Exception failure) {
-    return !(failure instanceof S3Exception refusal)
-        || refusal.statusCode() >= 500
+    if (!(failure instanceof S3Exception refusal)) {
+      return true;
+    }
+    String code = refusal.awsErrorDetails() == null ? null : refusal.awsErrorDetails().errorCode();
+    return refusal.statusCode() >= 500
         || TRANSIENT_STATUS_CODES.contains(refusal.statusCode())
-        || (refusal.awsErrorDetails() != null
-            && "RequestTimeout".equals(refusal.awsErrorDetails().errorCode()));
+        // Without its body, a 404 does not say whether the object or the bucket is missing.
+        || (code == null
+            ? refusal.statusCode() == HttpURLConnection.HTTP_NOT_FOUND
+            : TRANSIENT_ERROR_CODES.contains(code));
   }
 
   private static String describeFailure(Exception failure) {

@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** How a server's jobs and workers reach their cluster and the object store. */
-record ServerAccess(BackupService.Settings settings) {
+record ServerAccess(BackupService.Settings settings, HeapBudget heap) {
   /** A restore shares the heap with its server, and sorts larger changes on disk. */
   static final long MAX_BUFFERED_BYTES = 16 << 20;
 

@@ -1,17 +1,16 @@
 package io.probekv.backup;
 
 import io.probekv.client.ProbeKvClient;
+import io.probekv.client.ProbeKvException;
 import io.probekv.client.ScanPage;
 import io.probekv.client.Transaction;
 import io.probekv.client.TransactionOptions;
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
-import io.probekv.protocol.ScanEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the keys of one snapshot of one slot range, in {@link Key} order. */
@@ -23,6 +22,9 @@ public final class SnapshotScanner {
           .withLabel("backup")
           .withBoundedConcurrency(true)
           .withRetryTimeout(Duration.ofMinutes(10));
+
+  /** A range that never fits the timeouts ends the command. */
+  private static final int MAX_TIMEOUT_COUNT = 10;
 
   /** One attempt to process a snapshot. */
   interface ScanFunction<T> {
@@ -39,7 +41,7 @@ public final class SnapshotScanner {
     cursor = prefix.hasHashTag() ? new byte[0] : SlotRanges.createCursor(rangeIndex);
   }
 
-  /** Runs {@code function}, on a new snapshot each time that a server's failure ends one. */
+  /** Runs {@code function}, on a new snapshot each time that a failure or a timeout ends one. */
   static <T> T scanRange(
       ProbeKvClient client,
       TransactionOptions options,
@@ -47,37 +49,42 @@ public final class SnapshotScanner {
       int rangeIndex,
       ProgressReporter progress,
       ScanFunction<T> function) {
-    return client.runTransaction(
-        options.withAbortListener(progress::reportRetry),
-        transaction -> {
-          try {
-            return function.processSnapshot(new SnapshotScanner(transaction, prefix, rangeIndex));
-          } catch (IOException e) {
-            throw new UncheckedIOException(e.getMessage(), e);
-          }
-        });
+    int timeoutCount = 0;
+    while (true) {
+      try {
+        return client.runTransaction(
+            options.withAbortListener(progress::reportRetry),
+            transaction -> {
+              try {
+                return function.processSnapshot(
+                    new SnapshotScanner(transaction, prefix, rangeIndex));
+              } catch (IOException e) {
+                throw new UncheckedIOException(e.getMessage(), e);
+              }
+            });
+      } catch (ProbeKvException e) {
+        // The process was paused, or its destination was slow, for longer than the idle timeout.
+        if (e.getCode() != ErrorCode.TXN_TIMEOUT || ++timeoutCount == MAX_TIMEOUT_COUNT) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** Returns the first page with any key that starts with {@code prefix}, or else the last. */
   static ScanPage readFirstKeys(ProbeKvClient client, Key prefix) {
+    return readFirstKeys(client, OPTIONS, prefix);
+  }
+
+  static ScanPage readFirstKeys(ProbeKvClient client, TransactionOptions options, Key prefix) {
     return client.runTransaction(
-        OPTIONS,
+        options,
         transaction -> {
           ScanPage page = transaction.scanPage(prefix, new byte[0], 1000);
           while (page.entries().isEmpty() && page.nextCursor() != null) {
             page = transaction.scanPage(prefix, page.nextCursor(), 1000);
           }
           return page;
-        });
-  }
-
-  static List<ScanEntry> readAllKeys(ProbeKvClient client, Key prefix) {
-    return client.runTransaction(
-        OPTIONS,
-        transaction -> {
-          List<ScanEntry> entries = new ArrayList<>();
-          transaction.scan(prefix.toString(), entries::add);
-          return entries;
         });
   }
 

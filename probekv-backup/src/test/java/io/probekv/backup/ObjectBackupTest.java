@@ -46,6 +46,11 @@ final class ObjectBackupTest {
         }
 
         @Override
+        public void putObjectIfAbsent(String name, byte[] contents) {
+          objectsByName.putIfAbsent(name, contents);
+        }
+
+        @Override
         public List<String> listObjects(String parent) {
           return objectsByName.keySet().stream()
               .filter(name -> name.startsWith(parent + "/"))
@@ -105,6 +110,7 @@ final class ObjectBackupTest {
     assertThatThrownBy(() -> verifyBackup("")).hasMessageContaining("needs --backup-key-file");
     assertThatThrownBy(() -> verifyBackup("short")).hasMessageContaining("must have 32 to");
 
+    objectsByName.clear();
     writeBackup("");
     assertThatThrownBy(() -> verifyBackup("a".repeat(32))).hasMessageContaining("is not encrypted");
   }
@@ -134,12 +140,67 @@ final class ObjectBackupTest {
     assertThat(index.getState().resolvedTimestamp()).isEqualTo(START + 10);
   }
 
+  @Test
+  void secondClusterCannotReplaceTheHeader() throws IOException {
+    writeBackup("");
+
+    assertThatThrownBy(
+            () -> ObjectBackup.createBackup(openObjects(""), createHeader(2, 4, true), null))
+        .hasMessageContaining("already has a backup, of cluster 0000000000000001");
+    assertThat(verifyBackup("").getState().header().backupId()).isEqualTo(3);
+  }
+
+  @Test
+  void delayedHeadersOfEarlierJobsDoNotReplaceTheirSuccessor() throws IOException {
+    BackupObjects objects = openObjects("");
+    ObjectBackup first = ObjectBackup.createBackup(objects, createHeader(1, 3, false), null);
+    ObjectBackup second = ObjectBackup.createBackup(objects, createHeader(1, 4, false), first);
+    ObjectBackup.createBackup(objects, createHeader(1, 5, false), second);
+
+    assertThatThrownBy(() -> ObjectBackup.createBackup(objects, first.getHeader(), null))
+        .hasMessageContaining("already has a backup");
+    assertThatThrownBy(() -> ObjectBackup.createBackup(objects, second.getHeader(), first))
+        .hasMessageContaining("already has a backup");
+    assertThatThrownBy(second::requireUnreplaced).hasMessageContaining("already has a backup");
+    assertThat(ObjectBackup.openBackup(objects).getId()).isEqualTo(5);
+  }
+
+  @Test
+  void delayedHeadHidesNoMissingSegment() throws IOException {
+    ObjectBackup backup = writeBackup("");
+    backup.recordEnd(START + 30);
+    writeSegment(backup, 0, 10);
+    assertThat(backup.openIndex(true).findDamage()).isNull();
+
+    objectsByName.keySet().removeIf(name -> name.contains("changes/" + (START + 20)));
+
+    assertThat(backup.openIndex(true).findDamage()).hasMessageContaining("has a gap");
+  }
+
+  @Test
+  void laterCoordinatorReadsTheFeedFromBeforeTheSnapshot() throws IOException {
+    BackupObjects objects = openObjects("");
+    ObjectBackup.recordFeedTimestamp(objects, 3, START - 5);
+    ObjectBackup.recordFeedTimestamp(objects, 3, START + 5);
+    ObjectBackup backup = ObjectBackup.createBackup(objects, createHeader(1, 3, true), null);
+
+    try (ObjectDestination destination = new ObjectDestination("backup", null, backup)) {
+      assertThat(destination.resumeBackup().resolvedTimestamp()).isEqualTo(START);
+      assertThat(destination.getFeedTimestamp()).isEqualTo(START - 5);
+    }
+  }
+
+  private static ObjectBackup.Header createHeader(
+      long clusterId, long backupId, boolean isContinuous) {
+    return new ObjectBackup.Header(
+        new BackupBlock.Header(clusterId, backupId, START), isContinuous);
+  }
+
   /** Writes one range, of two objects, and three segments. */
   private ObjectBackup writeBackup(String secret) throws IOException {
+    ObjectBackup.recordFeedTimestamp(openObjects(secret), 3, START);
     ObjectBackup backup =
-        ObjectBackup.createBackup(
-            openObjects(secret),
-            new ObjectBackup.Header(new BackupBlock.Header(1, 3, START), true));
+        ObjectBackup.createBackup(openObjects(secret), createHeader(1, 3, true), null);
     byte[] incompressible = new byte[ObjectBackup.TARGET_OBJECT_BYTES];
     new Random(1).nextBytes(incompressible);
     ObjectBackup.RangeWriter writer = backup.new RangeWriter(RANGE_INDEX);

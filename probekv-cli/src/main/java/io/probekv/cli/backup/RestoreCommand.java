@@ -54,7 +54,8 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Option(
       names = "--allow-partial",
-      description = "Accept a time at which the backup's cluster held an incomplete restore.")
+      description =
+          "Accept the backup of a user with key patterns, or a time at which the backup's cluster held an incomplete restore.")
   boolean allowsPartialData;
 
   @Option(

@@ -85,6 +85,11 @@ public record BackupJob(@Fixed long id, Spec spec, Status status) {
    */
   public record Status(State state, String message, long savedTimestamp) {}
 
+  /** Names the snapshot of the backup that the job {@code id} has started. */
+  public static String formatSnapshotName(long id) {
+    return "backup-%016x".formatted(id);
+  }
+
   public BackupJob withStatus(Status newStatus) {
     return new BackupJob(id, spec, newStatus);
   }

@@ -5,6 +5,7 @@ import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.SnapshotInfo;
+import io.probekv.protocol.backup.BackupJob;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
@@ -121,6 +122,14 @@ public final class SnapshotPlanner {
       return Reply.Failure.of(
           ErrorCode.ERR,
           "the snapshot '" + request.name() + "' was created, and has been deleted or has expired");
+    }
+    if (group.getBackupJobs().stream()
+        .anyMatch(
+            job ->
+                job.hasEnded() && BackupJob.formatSnapshotName(job.id()).equals(request.name()))) {
+      // The request is of a deposed coordinator, and nobody would delete the snapshot.
+      return Reply.Failure.of(
+          ErrorCode.ERR, "the snapshot '" + request.name() + "' is of a backup job that has ended");
     }
     if (existing != null && existing.phase() == Phase.PUBLISHED) {
       return Reply.Failure.of(
