@@ -18,6 +18,7 @@ public final class AccessGuard {
   private final Grant grant;
   private final String address;
   private final @Nullable KeyChecks keyChecks;
+  private final @Nullable SharedStateChecks sharedStateChecks;
   private final String principal;
   private final AuditLog auditLog;
 
@@ -26,6 +27,10 @@ public final class AccessGuard {
     this.grant = grant;
     this.address = address;
     keyChecks = grant.keys().isLimited() ? new KeyChecks(grant.keys()) : null;
+    sharedStateChecks =
+        keyChecks == null && grant.role().compareTo(Role.ADMIN) >= 0
+            ? null
+            : new SharedStateChecks(grant.user());
     CRC32C checksum = new CRC32C();
     checksum.update(Utf8.encodeText(grant.keys().toString()));
     principal =
@@ -60,6 +65,10 @@ public final class AccessGuard {
   public @Nullable String checkRequest(Request request) {
     String denial = grant.role().checkRequest(request);
     denial = denial == null && keyChecks != null ? keyChecks.checkRequest(request) : denial;
+    denial =
+        denial == null && sharedStateChecks != null
+            ? sharedStateChecks.checkRequest(request)
+            : denial;
     if (denial != null) {
       recordDenial(denial);
     } else if (!auditLog.equals(AuditLog.NONE)) {
@@ -69,6 +78,11 @@ public final class AccessGuard {
       }
     }
     return denial;
+  }
+
+  /** Returns what to execute for {@code request}, which {@link #checkRequest} has allowed. */
+  public Request restrictRequest(Request request) {
+    return sharedStateChecks == null ? request : sharedStateChecks.restrictRequest(request);
   }
 
   /**

@@ -96,6 +96,11 @@ public final class AuditEvents {
         && setting.mode().kind() == WriteMode.Kind.RESTORING) {
       return new Activity(RESTORE, "prefix " + setting.mode().prefix());
     }
+    if (request instanceof ClusterRequest.Feed feed
+        && feed.request() instanceof FeedRequest.SetLease lease) {
+      return new Activity(
+          lease.isHeld() ? "take_lease" : "end_lease", "lease %016x".formatted(lease.leaseId()));
+    }
     if (request instanceof ClusterRequest.ProcessRanges ranges) {
       return new Activity("backup_task", ranges.task().action() + " " + ranges.task().location());
     }

@@ -18,7 +18,7 @@ public final class UserKeyFilter {
     id = patterns.isLimited() ? computeDigest(patterns.toString()) | 1 : ReadScope.NO_KEY_FILTER;
   }
 
-  /** Backups and cursors store the result, so it must never change. */
+  /** Backups, cursors and leases store the result, so it must never change. */
   static long computeDigest(String text) {
     try {
       return ByteBuffer.wrap(

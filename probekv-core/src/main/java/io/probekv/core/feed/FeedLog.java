@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /**
  * One replica's record of its shard's commits. It changes in the step that applies a commit and is
@@ -131,6 +132,17 @@ public final class FeedLog {
     return lease == null ? 0 : lease.getDurationMs();
   }
 
+  /** Returns whether {@code leaseId} is unused or of {@code userId}, or that is an admin. */
+  public boolean mayChangeLease(long leaseId, long userId) {
+    FeedMetadata.Lease lease = leasesById.get(leaseId);
+    return lease == null || userId == FeedRequest.ADMIN_USER_ID || userId == lease.ownerId();
+  }
+
+  public int countLeases(LongPredicate isOwner) {
+    return (int)
+        leasesById.values().stream().filter(lease -> isOwner.test(lease.ownerId())).count();
+  }
+
   /** Returns up to when the holder of {@code leaseId} has saved the commits, or 0. */
   public long getSavedTimestamp(long leaseId) {
     FeedMetadata.Lease lease = leasesById.get(leaseId);
@@ -149,16 +161,22 @@ public final class FeedLog {
   /**
    * Sets the operator's retention, or else renews a lease. A retention of 0 removes either.
    *
+   * @param userId owns a new lease. It cannot change that of another user, unless it is an admin.
    * @param savedTimestamp the lease's holder needs no commit up to this
    * @param timestamp at least that of every applied commit
    * @param undecidedPrepares the prepares without an outcome
    */
   public void setRetention(
       long leaseId,
+      long userId,
       long newRetentionMs,
       long savedTimestamp,
       long timestamp,
       List<TxnId> undecidedPrepares) {
+    if (!mayChangeLease(leaseId, userId)) {
+      return;
+    }
+    FeedMetadata.Lease earlier = leasesById.get(leaseId);
     boolean wasRecording = isRecording();
     if (leaseId == FeedRequest.NO_LEASE) {
       retentionMs = newRetentionMs;
@@ -172,7 +190,8 @@ public final class FeedLog {
               timestamp,
               retentionClock.getTimeMs(),
               savedTimestamp,
-              newRetentionMs > FeedRequest.LEASE_DURATION_MS));
+              newRetentionMs > FeedRequest.LEASE_DURATION_MS,
+              earlier == null ? userId : earlier.ownerId()));
     }
     updateMaxLeaseDuration();
     if (!isRecording()) {

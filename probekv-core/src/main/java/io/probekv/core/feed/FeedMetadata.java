@@ -37,7 +37,8 @@ record FeedMetadata(
       long renewalTimestamp,
       @Since(value = ClusterVersions.SECOND, ignorable = true) long renewedAtMs,
       @Since(value = ClusterVersions.THIRD, ignorable = true) long savedTimestamp,
-      @Since(ClusterVersions.THIRD) boolean isLong) {
+      @Since(ClusterVersions.THIRD) boolean isLong,
+      @Since(ClusterVersions.FOURTH) long ownerId) {
     long getDurationMs() {
       return isLong ? FeedRequest.LONG_LEASE_DURATION_MS : FeedRequest.LEASE_DURATION_MS;
     }

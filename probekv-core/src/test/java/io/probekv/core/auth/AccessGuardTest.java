@@ -27,6 +27,7 @@ import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.control.WriteMode;
 import io.probekv.protocol.feed.FeedEntry;
+import io.probekv.protocol.feed.FeedFilter;
 import io.probekv.protocol.feed.FeedPosition;
 import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
@@ -114,6 +115,45 @@ class AccessGuardTest {
     assertThat(((FeedEntry.Writes) result.page().listEntries().get(0).decodeContent()).writes())
         .map(Write::key)
         .containsExactly(marker);
+  }
+
+  @Test
+  void onlyAnUnlimitedAdminWritesAReservedKey() {
+    Key marker = Key.of(WriteMode.RESTORE_MARKER_PREFIX + "refund:1");
+    Request commit = new TxnRequest.Commit(1, null, List.of(new Write.Delete(marker)));
+
+    assertThat(createGuard(Role.ADMIN, KeyPatterns.ALL).checkRequest(commit)).isNull();
+    assertThat(
+            List.of(
+                createGuard(Role.READ_WRITE, KeyPatterns.ALL),
+                createGuard(Role.ADMIN, KeyPatterns.parseList("{*}:refund:*"))))
+        .map(other -> other.checkRequest(commit))
+        .allMatch(denial -> denial.contains("may write a key that starts with"));
+  }
+
+  @Test
+  void readOfAUserThatIsNoAdminShortensNoLease() {
+    FeedRequest.Read read =
+        new FeedRequest.Read(
+            7, FeedPosition.createAfter(1), FeedFilter.ALL, 1, false, 5, true, 0, true);
+    Function<FeedRequest.Read, List<Request>> createRequests =
+        next ->
+            List.of(
+                new ClusterRequest.Feed(0, next),
+                new ClusterRequest.StreamFeed(
+                    List.of(new ClusterRequest.StreamFeed.ShardRead(0, next))));
+    List<Request> requests = createRequests.apply(read);
+
+    assertThat(requests)
+        .map(createGuard(Role.ADMIN, KeyPatterns.ALL)::restrictRequest)
+        .isEqualTo(requests);
+    assertThat(requests)
+        .map(createGuard(Role.READ_ONLY, KeyPatterns.ALL)::restrictRequest)
+        .isEqualTo(createRequests.apply(read.withoutSavedTimestamp()));
+  }
+
+  private static AccessGuard createGuard(Role role, KeyPatterns keys) {
+    return new AccessGuard(new Grant("user", role, "", keys, false), "", AuditLog.NONE);
   }
 
   @Test

@@ -17,6 +17,9 @@ public sealed interface FeedRequest {
   /** The {@code leaseId} of a reader that depends on the operator's retention. */
   long NO_LEASE = 0;
 
+  /** Stands for every admin, and owns the leases that were taken before cluster version 4. */
+  long ADMIN_USER_ID = 0;
+
   /** How long a lease keeps commits, and how long it outlives the last read. */
   long LEASE_DURATION_MS = 3_600_000;
 
@@ -63,6 +66,19 @@ public sealed interface FeedRequest {
       this(leaseId, after, filter, maxBytes, false, 0, false, 0, false);
     }
 
+    public Read withoutSavedTimestamp() {
+      return new Read(
+          leaseId,
+          after,
+          filter,
+          maxBytes,
+          isStalled,
+          0,
+          acceptsEncodedEntries,
+          deliveredTimestamp,
+          defersLargeEntries);
+    }
+
     /** Returns the next read of a stream, which has {@code remainingBytes} of credit. */
     public Read continueAfter(FeedPosition position, int remainingBytes) {
       return new Read(
@@ -99,12 +115,24 @@ public sealed interface FeedRequest {
     }
   }
 
-  /** Takes or releases a lease. Only an admin may take one that {@code isLong}. */
+  /**
+   * Takes or releases a lease. Only an admin may take one that {@code isLong}.
+   *
+   * @param userId the server that receives the request sets it; {@link #ADMIN_USER_ID} for an admin
+   */
   @Tag(3)
-  record SetLease(@Fixed long leaseId, boolean isHeld, @Since(ClusterVersions.THIRD) boolean isLong)
+  record SetLease(
+      @Fixed long leaseId,
+      boolean isHeld,
+      @Since(ClusterVersions.THIRD) boolean isLong,
+      @Since(ClusterVersions.FOURTH) long userId)
       implements FeedRequest {
     public SetLease(long leaseId, boolean isHeld) {
       this(leaseId, isHeld, false);
+    }
+
+    public SetLease(long leaseId, boolean isHeld, boolean isLong) {
+      this(leaseId, isHeld, isLong, ADMIN_USER_ID);
     }
 
     /** Returns 0 for a release. */

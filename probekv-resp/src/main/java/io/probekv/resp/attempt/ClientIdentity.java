@@ -33,10 +33,15 @@ public record ClientIdentity(AccessGuard guard, String name, ClientQuota quota) 
     return guard.getPrincipal();
   }
 
-  /** Returns whether its writes may run with the keys and the priority of {@code other}. */
+  /**
+   * Returns whether its writes may run with the role, the keys and the priority of {@code other}.
+   */
   public boolean maySharePermissions(ClientIdentity other) {
     Grant grant = guard.getGrant();
     Grant otherGrant = other.guard.getGrant();
-    return !(grant.isRestricted() || otherGrant.isRestricted()) || grant.equals(otherGrant);
+    return (grant.role() == otherGrant.role()
+            && !grant.isRestricted()
+            && !otherGrant.isRestricted())
+        || grant.equals(otherGrant);
   }
 }

@@ -311,7 +311,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       Consumer<Reply> onReply =
           reply -> sendReply(requestId, isExcessPage(reply) ? PAGE_REFUSAL : reply);
       context.handleAdminRequest(
-          request,
+          guard.restrictRequest(request),
           AuditEvents.isAdministration(request) ? logAdministration(request, onReply) : onReply);
     }
   }

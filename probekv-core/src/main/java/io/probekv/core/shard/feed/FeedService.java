@@ -22,6 +22,7 @@ import io.probekv.protocol.feed.FeedStatus;
 import io.probekv.protocol.peer.FeedMessage;
 import io.probekv.protocol.peer.LogicalWrites;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,12 @@ public final class FeedService implements LeaderComponent {
   private static final long LEASE_RENEWAL_MS = 60_000;
   private static final long READER_TIMEOUT_MS = 1000;
   private static final int MAX_LEASE_COUNT = 64;
+
+  /** For one user that is no admin, and for all those together. */
+  private static final int MAX_USER_LEASE_COUNT = 16;
+
+  private static final int MAX_NON_ADMIN_LEASE_COUNT = 48;
+
   private static final int MAX_WAITING_REQUESTS = 4096;
   private static final Reply OVERLOADED =
       Reply.Failure.of(ErrorCode.OVERLOADED, "too many requests wait for the change feed");
@@ -89,6 +97,10 @@ public final class FeedService implements LeaderComponent {
   private long proposedCommandCount;
   private long appliedCommandCount;
   private int unappliedSettingCount;
+
+  /** The users of the proposals that may add a lease. */
+  private final ArrayDeque<Long> unappliedLeaseUserIds = new ArrayDeque<>();
+
   private boolean hasStalledReader;
   private Function<TxnId, ShardCommand.@Nullable Prepare> findVotedPrepare = txnId -> null;
 
@@ -199,20 +211,11 @@ public final class FeedService implements LeaderComponent {
         feed.getLeaseIds().forEach(leaseId -> proposeRetention(leaseId, 0));
       }
     } else if (request instanceof FeedRequest.SetLease lease) {
-      if (lease.isHeld()
-          && !feed.getLeaseIds().contains(lease.leaseId())
-          && feed.getLeaseIds().size() + unappliedSettingCount >= MAX_LEASE_COUNT) {
-        onReply.accept(
-            Reply.Failure.of(
-                ErrorCode.ERR,
-                "shard "
-                    + shardId
-                    + " has the limit of "
-                    + MAX_LEASE_COUNT
-                    + " running or interrupted backups; see 'probekv feed --end-leases'"));
+      String refusal = changeLease(lease);
+      if (refusal != null) {
+        onReply.accept(Reply.Failure.of(ErrorCode.ERR, refusal));
         return;
       }
-      proposeRetention(lease.leaseId(), lease.getDurationMs());
     } else if (request instanceof FeedRequest.Read read) {
       recordReader(read);
     } else {
@@ -226,6 +229,53 @@ public final class FeedService implements LeaderComponent {
     (isIdle ? idleReads : waiters)
         .add(new Waiter(request, onReply, proposedCommandCount, deadlineMs));
     answerWaiters();
+  }
+
+  /** Proposes {@code request}, or returns why it is refused. */
+  private @Nullable String changeLease(FeedRequest.SetLease request) {
+    long leaseId = request.leaseId();
+    // Before version 4 no owner is stored, and only a long lease is known to be an admin's.
+    long userId =
+        environment.clusterVersion.getAsInt() >= ClusterVersions.FOURTH
+                || feed.getLeaseDurationMs(leaseId) > FeedRequest.LEASE_DURATION_MS
+            ? request.userId()
+            : FeedRequest.ADMIN_USER_ID;
+    if (!feed.mayChangeLease(leaseId, userId)) {
+      // Any user may prolong a lease, as by reading under it.
+      renewLeaseIfDue(leaseId, 0);
+      return request.isHeld()
+          ? null
+          : "permission denied: only its owner or an admin may end a lease";
+    }
+    String refusal =
+        request.isHeld() && !feed.getLeaseIds().contains(leaseId) ? findLeaseExcess(userId) : null;
+    if (refusal == null) {
+      proposeRetention(leaseId, userId, request.getDurationMs(), 0);
+    }
+    return refusal;
+  }
+
+  private @Nullable String findLeaseExcess(long userId) {
+    String limit = null;
+    if (!hasFreeLease(ownerId -> true, MAX_LEASE_COUNT)) {
+      limit = MAX_LEASE_COUNT + " running or interrupted backups";
+    } else if (userId == FeedRequest.ADMIN_USER_ID) {
+      return null;
+    } else if (!hasFreeLease(ownerId -> ownerId == userId, MAX_USER_LEASE_COUNT)) {
+      limit = MAX_USER_LEASE_COUNT + " running or interrupted backups of this user";
+    } else if (!hasFreeLease(
+        ownerId -> ownerId != FeedRequest.ADMIN_USER_ID, MAX_NON_ADMIN_LEASE_COUNT)) {
+      limit =
+          MAX_NON_ADMIN_LEASE_COUNT + " running or interrupted backups of users that are no admins";
+    }
+    return limit == null
+        ? null
+        : "shard " + shardId + " has the limit of " + limit + "; see 'probekv feed --end-leases'";
+  }
+
+  private boolean hasFreeLease(LongPredicate isOwner, int maxCount) {
+    return feed.countLeases(isOwner) + unappliedLeaseUserIds.stream().filter(isOwner::test).count()
+        < maxCount;
   }
 
   private void recordReader(FeedRequest.Read read) {
@@ -299,6 +349,7 @@ public final class FeedService implements LeaderComponent {
     if (isOlder(leaseId, LEASE_RENEWAL_MS)) {
       proposeRetention(
           leaseId,
+          FeedRequest.ADMIN_USER_ID,
           feed.getLeaseDurationMs(leaseId),
           savedTimestamp != 0 ? savedTimestamp : feed.getSavedTimestamp(leaseId));
     }
@@ -340,15 +391,24 @@ public final class FeedService implements LeaderComponent {
   }
 
   private void proposeRetention(long leaseId, long retentionMs) {
-    proposeRetention(leaseId, retentionMs, 0);
+    proposeRetention(leaseId, FeedRequest.ADMIN_USER_ID, retentionMs, 0);
   }
 
-  private void proposeRetention(long leaseId, long retentionMs, long savedTimestamp) {
+  private void proposeRetention(long leaseId, long userId, long retentionMs, long savedTimestamp) {
     unappliedSettingCount++;
+    boolean isTake = leaseId != FeedRequest.NO_LEASE && retentionMs > 0;
+    if (isTake) {
+      unappliedLeaseUserIds.add(userId);
+    }
     proposeCommand(
         new ShardCommand.SetFeedRetention(
-            environment.clock.nextTimestamp(), leaseId, retentionMs, savedTimestamp),
-        () -> unappliedSettingCount--);
+            environment.clock.nextTimestamp(), leaseId, retentionMs, savedTimestamp, userId),
+        () -> {
+          unappliedSettingCount--;
+          if (isTake) {
+            unappliedLeaseUserIds.remove();
+          }
+        });
   }
 
   private void proposeCommand(ShardCommand command, Runnable onApplied) {

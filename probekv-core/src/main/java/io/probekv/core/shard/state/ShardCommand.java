@@ -197,7 +197,8 @@ public sealed interface ShardCommand {
       @Fixed long timestamp,
       @Fixed long leaseId,
       long retentionMs,
-      @Since(value = ClusterVersions.THIRD, ignorable = true) long savedTimestamp)
+      @Since(value = ClusterVersions.THIRD, ignorable = true) long savedTimestamp,
+      @Since(ClusterVersions.FOURTH) long userId)
       implements ShardCommand {}
 
   /**

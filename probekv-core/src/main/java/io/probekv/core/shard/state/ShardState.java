@@ -269,6 +269,7 @@ public final class ShardState {
       observeLeaderClock(setting.timestamp());
       feed.setRetention(
           setting.leaseId(),
+          setting.userId(),
           setting.retentionMs(),
           setting.savedTimestamp(),
           maxTimestamp,
