@@ -148,7 +148,7 @@ def check_standby(is_lossless: bool) -> Result:
         time.sleep(3)
         for server in [] if is_lossless else primary.list_servers():
             server.stop()
-        promotion = standby.start_command("standby promote", "--json")
+        promotion = standby.start_command("standby promote", "--json", *([] if is_lossless else ["--allow-loss"]))
         time.sleep(0.7)
         injectors[1].kill_one(standby[1 + SEED % 3])
         log_event(output := promotion.communicate(timeout=120)[0])

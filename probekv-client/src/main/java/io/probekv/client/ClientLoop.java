@@ -56,6 +56,7 @@ final class ClientLoop implements Executor {
   private long lastHandle;
   private boolean mapSuspected;
   private volatile boolean closed;
+  private volatile long inputAgeMs = Integer.MAX_VALUE;
 
   ClientLoop(
       ClientRuntime runtime,
@@ -298,8 +299,16 @@ final class ClientLoop implements Executor {
     if (elapsedMs % RECONNECT_INTERVAL_MS == 0) {
       endpointsByAddress.values().forEach(ServerEndpoint::allowReconnects);
     }
-    listConnections().forEach(Connection::tick);
+    List<Connection> connections = listConnections();
+    long inputCount = connections.stream().filter(Connection::pollInput).count();
+    long previousAgeMs = inputAgeMs;
+    inputAgeMs = inputCount > 0 ? 0 : previousAgeMs + Connection.TICK_MS;
+    connections.forEach(Connection::tick);
     refreshMapIfDue();
+  }
+
+  long getInputAgeMs() {
+    return inputAgeMs;
   }
 
   void close() {

@@ -42,6 +42,11 @@ final class LoopFeedTransport implements FeedTransport {
   }
 
   @Override
+  public long getInputAgeMs() {
+    return loop.getInputAgeMs();
+  }
+
+  @Override
   public long getNowMicros() {
     return loop.getNowMicros();
   }

@@ -85,7 +85,7 @@ final class StandbyProcessTest {
       } finally {
         bench.destroyForcibly().waitFor();
       }
-      String output = runStandby(standby, standbyAdmin, "promote");
+      String output = runStandby(standby, standbyAdmin, "promote", "--allow-loss");
       payments.join();
 
       Matcher printed = PRINTED_TIMESTAMP.matcher(output);

@@ -304,7 +304,7 @@ public final class Server {
             respPipelines.get(loop.getLoopIndex()).attachFeed(feedReads);
             loop.attachPrefetcher(node::prefetchMessages);
             node.start();
-            standbyAgent.watchShards(loop, node.getShardHost());
+            standbyAgent.watchShards(loop, node);
             if (loop.getLoopIndex() == 0) {
               backupHost =
                   new BackupHost(

@@ -78,15 +78,33 @@ public final class StandbyCommand {
 
   @Command(
       name = "promote",
-      description = "Fence the primary if it is reachable, and let the standby accept writes.")
+      description = "Fence the primary, apply its last commits, and let the standby accept writes.")
   int promoteStandby(
       @Mixin CommonOptions options,
       @Option(
+              names = "--allow-loss",
+              description =
+                  "If the primary is down or cut off, lose the commits that the standby lacks, and fence it when it returns.")
+          boolean allowsLoss,
+      @Option(
               names = "--no-fence",
-              description = "Leave the primary running, now and later, as for a drill.")
+              description =
+                  "Lose the commits that the standby lacks, and leave the primary running, as for a drill.")
           boolean skipsFence)
       throws IOException {
-    runOperation(options, admin -> admin.promote(!skipsFence));
+    StandbyAdmin.PromotionMode mode =
+        skipsFence
+            ? StandbyAdmin.PromotionMode.NO_FENCE
+            : allowsLoss
+                ? StandbyAdmin.PromotionMode.ALLOW_LOSS
+                : StandbyAdmin.PromotionMode.LOSSLESS;
+    runOperation(
+        options,
+        admin ->
+            admin
+                .fetchStatus()
+                .thenAccept(this::warnOfEarlierPromotion)
+                .thenCompose(unused -> admin.promote(mode)));
     try (ProbeKvClient client = options.connection.connectClient()) {
       warnOfPartialRestore(client);
     } catch (ProbeKvException e) {
@@ -122,6 +140,15 @@ public final class StandbyCommand {
       }
     }
     return 0;
+  }
+
+  private void warnOfEarlierPromotion(StandbyStatus status) {
+    if (status.state() == StandbyStatus.State.PROMOTED) {
+      spec.commandLine()
+          .getErr()
+          .println(
+              "The cluster was promoted earlier. This command does not contact the former primary: check it with 'standby status'.");
+    }
   }
 
   private void warnOfPartialRestore(ProbeKvClient client) {
@@ -166,7 +193,7 @@ public final class StandbyCommand {
   private static String describeState(StandbyStatus status) {
     return switch (status.state()) {
       case PRIMARY -> "The cluster is not a standby.";
-      case FENCED -> "The cluster refuses writes, because its standby was promoted.";
+      case FENCED -> "The cluster refuses writes, because a standby has fenced it.";
       case CONNECTING -> "The standby is connecting to its primary.";
       case COPYING ->
           "The standby has copied " + status.copiedPercent() + "% of " + status.source() + ".";
@@ -179,7 +206,7 @@ public final class StandbyCommand {
 
   private static String describeLoss(StandbyStatus status) {
     if (status.lossless()) {
-      return "The former primary is fenced, and no commit was lost.";
+      return "The former primary was fenced at the promotion, and no commit was lost.";
     }
     return "The former primary is "
         + (status.sourceFenced() ? "fenced" : "NOT fenced")

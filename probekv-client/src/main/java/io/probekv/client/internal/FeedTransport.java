@@ -31,6 +31,9 @@ public interface FeedTransport {
 
   long getNowMicros();
 
+  /** Returns the time since any bytes arrived from any server. Any thread may call it. */
+  long getInputAgeMs();
+
   /**
    * Returns a future that also fails if any task or listener of this transport throws or has
    * thrown.

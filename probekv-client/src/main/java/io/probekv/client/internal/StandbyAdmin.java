@@ -29,9 +29,19 @@ public final class StandbyAdmin {
 
   private static final long CATCH_UP_MARGIN_MICROS = 1_000_000;
   private static final long ADDRESS_TIMEOUT_MICROS = 12_000_000;
+  private static final long UNFENCE_TIMEOUT_MICROS = 2_000_000;
+
+  /** Whether a promotion may lose commits. */
+  public enum PromotionMode {
+    /** Only with a fenced primary and all its commits. */
+    LOSSLESS,
+    /** Also without a primary that cannot answer. The servers fence it when it returns. */
+    ALLOW_LOSS,
+    /** At once, and the primary stays as it is. */
+    NO_FENCE
+  }
 
   private final ProbeKvClient client;
-
   private final ShardControl shards;
   private final Consumer<StandbyStatus> onProgress;
 
@@ -73,7 +83,16 @@ public final class StandbyAdmin {
 
   private CompletableFuture<StandbyStatus> connectSource(long id, String source) {
     return configure(id, source, StandbyControl.Goal.FOLLOW)
-        .thenCompose(state -> awaitConnection(id));
+        .thenCompose(this::publishFirstControl)
+        .thenCompose(unused -> awaitConnection(id));
+  }
+
+  /** A shard refuses reads once it has the control, and the servers' workers need time to start. */
+  private CompletableFuture<?> publishFirstControl(ShardResult state) {
+    StandbyControl control = Objects.requireNonNull(state.standby());
+    return control.plan() == null
+        ? shards.sendToAll(new StandbyRequest.Sync(control), TIMEOUT)
+        : CompletableFuture.completedFuture(state);
   }
 
   /** Proposes {@code source}, and withdraws it unless the servers reach the primary there. */
@@ -130,39 +149,94 @@ public final class StandbyAdmin {
         .thenApply(status -> requireUnbroken(status, ""));
   }
 
-  /** Completes once every shard accepts writes. */
-  public CompletableFuture<StandbyStatus> promote(boolean fencesSource) {
-    String remedy = ", or promote this one with --no-fence and lose the later commits";
+  /**
+   * Completes once every shard accepts writes. If the servers cancel the promotion, it fails with
+   * {@link IllegalStateException}, and the cluster is still a standby.
+   */
+  public CompletableFuture<StandbyStatus> promote(PromotionMode mode) {
     return fetchState()
+        .thenCompose(state -> requestPromotion(state, mode))
         .thenCompose(
-            state -> {
-              if (state.standby() == null || StandbyStatus.of(state).source() == null) {
-                throw new IllegalStateException("the cluster is not a standby");
-              }
-              if (fencesSource) {
-                requireUnbroken(StandbyStatus.of(state), remedy);
-              }
-              return configure(
-                  state.standby().id(),
-                  "",
-                  fencesSource
-                      ? StandbyControl.Goal.PROMOTE
-                      : StandbyControl.Goal.PROMOTE_WITHOUT_FENCE);
-            })
+            requested ->
+                awaitState(
+                    state -> {
+                      StandbyControl control = Objects.requireNonNull(state.standby());
+                      return control.isPromoted() || !control.isPromotionRequested();
+                    }))
         .thenCompose(
             state ->
-                awaitStatus(
-                    status -> {
-                      if (fencesSource) {
-                        requireUnbroken(status, remedy);
-                      }
-                      return status.state() == StandbyStatus.State.PROMOTED
-                          || status.source() == null;
-                    }))
-        .thenCompose(status -> awaitWritable().thenApply(unused -> status));
+                Objects.requireNonNull(state.standby()).isPromoted()
+                    ? finishPromotion(state, mode)
+                    : reportCancellation());
   }
 
-  /** Lets a fenced primary accept writes again. The standby that fenced it cannot do so again. */
+  private CompletableFuture<ShardResult> requestPromotion(ShardResult state, PromotionMode mode) {
+    StandbyControl control = state.standby();
+    StandbyStatus status = StandbyStatus.of(state);
+    if (control == null || status.source() == null) {
+      throw new IllegalStateException("the cluster is not a standby");
+    }
+    if (mode == PromotionMode.NO_FENCE) {
+      return configure(control.id(), "", StandbyControl.Goal.PROMOTE_WITHOUT_FENCE);
+    }
+    if (control.isPromoted()) {
+      return CompletableFuture.completedFuture(state);
+    }
+    requireUnbroken(status, ", or promote this one with --no-fence and lose the later commits");
+    return mode == PromotionMode.ALLOW_LOSS
+        ? configure(control.id(), "", StandbyControl.Goal.PROMOTE)
+        : shards.sendToFirst(new StandbyRequest.Promote(control.id()), TIMEOUT);
+  }
+
+  private CompletableFuture<StandbyStatus> finishPromotion(ShardResult state, PromotionMode mode) {
+    StandbyStatus status = StandbyStatus.of(state);
+    if (mode == PromotionMode.LOSSLESS && !status.lossless()) {
+      throw new IllegalStateException(
+          "the cluster has been promoted with --allow-loss or --no-fence, and may lack commits; see 'standby status'");
+    }
+    return makeWritable(Objects.requireNonNull(state.standby())).thenApply(unused -> status);
+  }
+
+  /** Also reaches a shard that an accepted loss has set back since the servers finished. */
+  private CompletableFuture<?> makeWritable(StandbyControl promoted) {
+    WriteMode standbyMode = WriteMode.of(WriteMode.Kind.STANDBY, promoted.id());
+    return shards
+        .sendToAll(new ShardRequest.GetState(), TIMEOUT)
+        .thenCompose(
+            results ->
+                results.stream().anyMatch(result -> result.mode().equals(standbyMode))
+                    ? shards.sendToAll(new StandbyRequest.Sync(promoted), TIMEOUT)
+                    : CompletableFuture.completedFuture(results));
+  }
+
+  private CompletableFuture<StandbyStatus> reportCancellation() {
+    long endMicros = shards.getTransport().getNowMicros() + UNFENCE_TIMEOUT_MICROS;
+    return awaitState(
+            state ->
+                !Objects.requireNonNull(state.standby()).liftsFence()
+                    || shards.getTransport().getNowMicros() >= endMicros)
+        .thenApply(
+            state -> {
+              throw new IllegalStateException(
+                  describeCancellation(Objects.requireNonNull(state.standby())));
+            });
+  }
+
+  private static String describeCancellation(StandbyControl control) {
+    StandbyControl.Promotion promotion = control.settings().promotion();
+    if (promotion == null) {
+      return "the promotion was cancelled, and the primary may be fenced; see 'standby status' on both clusters. To try again, run 'upgrade finalize' first";
+    }
+    return "the promotion was cancelled, because "
+        + promotion.failure()
+        + ". The cluster is still a standby. "
+        + (control.liftsFence()
+            ? "If it has fenced the primary, it lifts the fence once it reaches it. "
+            : "It has left no fence on the primary. ")
+        + "To promote it and lose the commits that it lacks, use --allow-loss if the primary is down, or --no-fence";
+  }
+
+  /** Lets a fenced primary accept writes again. That cancels a running promotion. */
   public CompletableFuture<Boolean> unfence() {
     return shards
         .sendToAll(new ShardRequest.GetState(), TIMEOUT)
@@ -285,11 +359,16 @@ public final class StandbyAdmin {
   }
 
   private CompletableFuture<StandbyStatus> awaitStatus(Predicate<StandbyStatus> isReached) {
+    return awaitState(state -> isReached.test(StandbyStatus.of(state)))
+        .thenApply(StandbyStatus::of);
+  }
+
+  private CompletableFuture<ShardResult> awaitState(Predicate<ShardResult> isReached) {
     return pollUntil(
-        this::fetchStatus,
-        status -> {
-          onProgress.accept(status);
-          return isReached.test(status);
+        this::fetchState,
+        state -> {
+          onProgress.accept(StandbyStatus.of(state));
+          return isReached.test(state);
         });
   }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timestamp the primary's timestamp up to which the standby has exactly its commits
  * @param lagMs null before the first copy is complete, and after the promotion
- * @param lossless whether the primary is fenced, and the standby has all its commits
+ * @param lossless whether the standby has all commits up to the fence, which held at the promotion
  * @param cursor that of the primary's change feed at {@code timestamp}
  */
 public record StandbyStatus(
@@ -90,8 +90,6 @@ public record StandbyStatus(
     if (control.isCopying()) {
       return State.COPYING;
     }
-    return control.settings().goal() == StandbyControl.Goal.FOLLOW
-        ? State.FOLLOWING
-        : State.PROMOTING;
+    return control.isPromotionRequested() ? State.PROMOTING : State.FOLLOWING;
   }
 }

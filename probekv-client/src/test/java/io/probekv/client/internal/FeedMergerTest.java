@@ -160,6 +160,11 @@ final class FeedMergerTest {
     }
 
     @Override
+    public long getInputAgeMs() {
+      return 0;
+    }
+
+    @Override
     public long getNowMicros() {
       return 0;
     }

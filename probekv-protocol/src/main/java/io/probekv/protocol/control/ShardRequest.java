@@ -20,7 +20,9 @@ public sealed interface ShardRequest
 
   /** Returns whether it changes the operator's settings. */
   default boolean isAdministration() {
-    return this instanceof SetWriteMode || this instanceof StandbyRequest.Configure;
+    return this instanceof SetWriteMode
+        || this instanceof StandbyRequest.Configure
+        || this instanceof StandbyRequest.Promote;
   }
 
   /** Changes nothing. */

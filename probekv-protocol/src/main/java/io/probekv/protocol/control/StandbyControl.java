@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The state of a standby cluster. The first shard decides it by compare-and-set, and the others log
  * copies. See docs/standby.md.
  *
- * @param id also the owner of both clusters' write modes, and the id of the lease on the primary
+ * @param id also the owner of its write mode, and the id of the lease on the primary
  * @param plan null in {@link Phase#CONNECTING}
  */
 public record StandbyControl(
@@ -41,8 +41,9 @@ public record StandbyControl(
 
   /** What the operator has asked for. */
   public enum Goal {
+    /** Follow the primary, until a {@link Promotion} finishes without a loss. */
     FOLLOW,
-    /** Fence the primary, apply its last commits, and accept writes. */
+    /** Fence the primary and apply its last commits if that is possible, and accept writes. */
     PROMOTE,
     /** Accept writes, and leave the primary as it is. */
     PROMOTE_WITHOUT_FENCE
@@ -53,13 +54,40 @@ public record StandbyControl(
    *
    * @param source lists addresses of the primary
    * @param proposedSource replaces {@code source} once the primary has answered there; or is empty
+   * @param promotion the last one that was requested at cluster version 4 or later, or null
    */
   public record Settings(
       String source,
       Goal goal,
-      @Since(value = ClusterVersions.FOURTH, ignorable = true) String proposedSource) {
+      @Since(value = ClusterVersions.FOURTH, ignorable = true) String proposedSource,
+      @Since(value = ClusterVersions.FOURTH, ignorable = true) @Nullable Promotion promotion) {
     public Settings(String source, Goal goal) {
-      this(source, goal, "");
+      this(source, goal, "", null);
+    }
+
+    public Settings withSource(String newSource, String newProposedSource) {
+      return new Settings(newSource, goal, newProposedSource, promotion);
+    }
+
+    /** Also withdraws a proposed source. */
+    public Settings withGoal(Goal newGoal, @Nullable Promotion newPromotion) {
+      return new Settings(source, newGoal, "", newPromotion);
+    }
+  }
+
+  /**
+   * One attempt to fence the primary and take over.
+   *
+   * @param number the version of the control that started it
+   * @param failure why it was cancelled, or empty
+   */
+  public record Promotion(long number, State state, String failure) {
+    /** A promotion that succeeds stays {@link #RUNNING}. */
+    public enum State {
+      RUNNING,
+      /** The primary may still have its fence. */
+      CANCELLING,
+      CANCELLED
     }
   }
 
@@ -83,15 +111,24 @@ public record StandbyControl(
    * @param copiedCounts for each partition, how many of its ranges are copied
    * @param sourceOffsetMicros how far the primary's time is ahead of the standby's
    * @param fenceTimestamp the primary has no commit after it; 0 unless it was fenced
+   * @param memberAddresses lists some of the primary's current servers, or is empty
    */
   public record Progress(
-      Phase phase, List<Integer> copiedCounts, long sourceOffsetMicros, long fenceTimestamp) {
+      Phase phase,
+      List<Integer> copiedCounts,
+      long sourceOffsetMicros,
+      long fenceTimestamp,
+      @Since(value = ClusterVersions.FOURTH, ignorable = true) String memberAddresses) {
     public int countCopiedRanges() {
       return copiedCounts.stream().mapToInt(Integer::intValue).sum();
     }
 
     public Progress withPhase(Phase value) {
-      return new Progress(value, copiedCounts, sourceOffsetMicros, fenceTimestamp);
+      return new Progress(value, copiedCounts, sourceOffsetMicros, fenceTimestamp, memberAddresses);
+    }
+
+    Progress withoutFence() {
+      return new Progress(phase, copiedCounts, sourceOffsetMicros, 0, memberAddresses);
     }
   }
 
@@ -134,7 +171,7 @@ public record StandbyControl(
         version,
         settings,
         null,
-        new Progress(Phase.CONNECTING, List.of(), 0, 0),
+        new Progress(Phase.CONNECTING, List.of(), 0, 0, ""),
         new Rounds(0, 0, 0, 0, 0));
   }
 
@@ -148,6 +185,72 @@ public record StandbyControl(
 
   public boolean isPromoted() {
     return getPhase().compareTo(Phase.PROMOTED) >= 0;
+  }
+
+  /**
+   * Returns whether a shard replaces {@code other}, a control of the same standby, with this one.
+   * An accepted loss can set the version back, but no promotion is ever reverted.
+   */
+  public boolean supersedes(StandbyControl other) {
+    return isPromoted() == other.isPromoted() ? version > other.version : isPromoted();
+  }
+
+  public boolean isPromotionRequested() {
+    return settings.goal() != Goal.FOLLOW || hasPromotionState(Promotion.State.RUNNING);
+  }
+
+  public boolean fencesSource() {
+    return isPromotionRequested() && settings.goal() != Goal.PROMOTE_WITHOUT_FENCE;
+  }
+
+  public boolean liftsFence() {
+    return hasPromotionState(Promotion.State.CANCELLING);
+  }
+
+  private boolean hasPromotionState(Promotion.State state) {
+    return settings.promotion() != null && settings.promotion().state() == state;
+  }
+
+  /** Returns that of the last {@link Promotion}, or 0. */
+  public long getPromotionNumber() {
+    return settings.promotion() == null ? 0 : settings.promotion().number();
+  }
+
+  /** Returns the owner of the write mode that the last promotion sets on the primary. */
+  public long getFenceOwnerId() {
+    return id + getPromotionNumber();
+  }
+
+  /** Returns the next version, with {@code goal} and a running promotion. */
+  public StandbyControl startPromotion(Goal goal) {
+    return hasPromotionState(Promotion.State.RUNNING)
+        ? withSettings(settings.withGoal(goal, settings.promotion()))
+        : replacePromotion(goal, new Promotion(version + 1, Promotion.State.RUNNING, ""));
+  }
+
+  /** Returns the next version, which follows the primary again. */
+  public StandbyControl cancelPromotion(String failure) {
+    return replacePromotion(
+        Goal.FOLLOW,
+        settings.promotion() == null
+            ? null
+            : new Promotion(getPromotionNumber(), Promotion.State.CANCELLING, failure));
+  }
+
+  /** Returns the next version of a control that {@link #liftsFence}. */
+  public StandbyControl withLiftedFence() {
+    Promotion cancelled = Objects.requireNonNull(settings.promotion());
+    return withSettings(
+        new Settings(
+            settings.source(),
+            settings.goal(),
+            settings.proposedSource(),
+            new Promotion(cancelled.number(), Promotion.State.CANCELLED, cancelled.failure())));
+  }
+
+  private StandbyControl replacePromotion(Goal goal, @Nullable Promotion promotion) {
+    return new StandbyControl(
+        id, version + 1, settings.withGoal(goal, promotion), plan, progress.withoutFence(), rounds);
   }
 
   /** Returns whether the shards have only part of the primary's data. */

@@ -1,7 +1,9 @@
 package io.probekv.protocol.control;
 
 import io.probekv.protocol.Limits;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Fixed;
+import io.probekv.protocol.wire.Since;
 import io.probekv.protocol.wire.Tag;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,14 @@ public sealed interface StandbyRequest extends ShardRequest {
           "source length", settings.source().length(), 0, WriteMode.MAX_DETAIL_LENGTH);
     }
   }
+
+  /**
+   * To the first shard: starts a promotion that loses no commit, and is otherwise cancelled. A
+   * running promotion continues, and no longer allows a loss.
+   */
+  @Tag(20)
+  @Since(ClusterVersions.FOURTH)
+  record Promote(@Fixed long standbyId) implements StandbyRequest {}
 
   /**
    * Replaces an earlier version of the control; at the first shard, only the preceding one. The
@@ -52,6 +62,9 @@ public sealed interface StandbyRequest extends ShardRequest {
    * @param stagedTimestamp every shard has logged the partition's changes up to it
    * @param problem why the worker makes no progress, or empty
    * @param isFatal whether the standby can never continue
+   * @param spareServerId the worker's server, or 0 if that leads the worker's shard
+   * @param isFailing whether its requests fail, so that the spare workers should try
+   * @param hasSourceInput whether bytes have arrived from the primary within the last second
    */
   @Tag(19)
   record Report(
@@ -60,7 +73,10 @@ public sealed interface StandbyRequest extends ShardRequest {
       int copiedCount,
       long stagedTimestamp,
       String problem,
-      boolean isFatal)
+      boolean isFatal,
+      @Since(value = ClusterVersions.FOURTH, ignorable = true) int spareServerId,
+      @Since(value = ClusterVersions.FOURTH, ignorable = true) boolean isFailing,
+      @Since(value = ClusterVersions.FOURTH, ignorable = true) boolean hasSourceInput)
       implements StandbyRequest {
     public static final int DRIVER = StandbyControl.MAX_PULLER_COUNT;
 
@@ -79,7 +95,24 @@ public sealed interface StandbyRequest extends ShardRequest {
           Math.max(copiedCount, later.copiedCount),
           Math.max(stagedTimestamp, later.stagedTimestamp),
           later.problem,
-          later.isFatal);
+          later.isFatal,
+          later.spareServerId,
+          later.isFailing,
+          later.hasSourceInput);
+    }
+
+    /** Returns this report as that of a worker that no longer sends any. */
+    public Report markExpired() {
+      return new Report(
+          standbyId,
+          partitionIndex,
+          copiedCount,
+          stagedTimestamp,
+          problem,
+          isFatal,
+          spareServerId,
+          true,
+          false);
     }
   }
 }

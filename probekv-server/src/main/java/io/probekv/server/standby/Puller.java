@@ -1,6 +1,5 @@
 package io.probekv.server.standby;
 
-import io.probekv.client.ProbeKvClient;
 import io.probekv.client.ProbeKvException;
 import io.probekv.client.feed.CursorExpiredException;
 import io.probekv.client.feed.FeedBatch;
@@ -11,6 +10,7 @@ import io.probekv.client.internal.EntryBatch;
 import io.probekv.client.internal.MergedSubscription;
 import io.probekv.client.internal.ShardControl;
 import io.probekv.protocol.FailureReason;
+import io.probekv.protocol.ReadScope;
 import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.control.ShardRequest;
 import io.probekv.protocol.control.StandbyControl;
@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,27 +37,42 @@ final class Puller extends StandbyWorker {
   /** Bounds the unapplied changes of all pullers together, and so the size of a round. */
   private static final long TOTAL_WINDOW_BYTES = 32 << 20;
 
+  /** Bounds the pages that the pullers of one server read ahead. */
+  private static final long SERVER_CREDIT_BYTES = 64 << 20;
+
   /** A chunk that a round up to {@code timestamp} applies. */
   private record StagedChunk(long timestamp, long sizeBytes) {}
 
+  private final IntSupplier getPullerCount;
   private final SnapshotCopier copier = new SnapshotCopier(this);
   private final ArrayDeque<StagedChunk> unappliedChunks = new ArrayDeque<>();
   private @Nullable MergedSubscription subscription;
   private @Nullable ChangeRouter router;
+  private int pullerCount;
   private long stagedTimestamp;
   private boolean isWaitingForFeed;
 
-  Puller(ShardControl shards, SourceConnection source, long standbyId, int partitionIndex) {
-    super(shards, source, standbyId, partitionIndex);
+  /** {@code getPullerCount} returns how many pullers this server may run. */
+  Puller(
+      ShardControl shards,
+      SourceConnection source,
+      WorkerAssignment assignment,
+      IntSupplier getPullerCount) {
+    super(shards, source, assignment);
+    this.getPullerCount = getPullerCount;
   }
 
-  /** Returns {@code result}, which {@code client} has received from the primary. */
-  static <T> T requireSameEpoch(ProbeKvClient client, StandbyControl control, T result) {
-    if (ShardControl.of(client).getTransport().getEpochId() != control.getPlan().sourceEpochId()) {
-      throw new StandbyBrokenException(
-          "the primary has accepted a loss, and may lack commits that the standby has");
-    }
-    return result;
+  /** Returns the only scope whose pages a standby takes. */
+  static ReadScope getSourceScope(StandbyControl control) {
+    return new ReadScope(control.getPlan().sourceEpochId(), ReadScope.NO_KEY_FILTER);
+  }
+
+  /** A change of the key filter is not fatal, because no filtered page has been taken. */
+  static RuntimeException explainScopeChange(ProbeKvException failure) {
+    return failure.getReason() == FailureReason.EPOCH_CHANGED
+        ? new StandbyBrokenException(
+            "the primary has accepted a loss, and may lack commits that the standby has")
+        : failure;
   }
 
   @Override
@@ -80,6 +96,11 @@ final class Puller extends StandbyWorker {
   }
 
   @Override
+  boolean hasFailingSource() {
+    return subscription != null && isWaitingForFeed && subscription.findDelayReason() != null;
+  }
+
+  @Override
   CompletableFuture<Long> runStep() {
     StandbyControl control = getControl();
     if (control.getPhase() == StandbyControl.Phase.COPYING) {
@@ -96,12 +117,13 @@ final class Puller extends StandbyWorker {
       return subscribe(control);
     }
     subscription.confirmSaved(control.getSourceTimestamp());
+    if (pullerCount != getPullerCount.getAsInt()) {
+      limitCredit(subscription);
+    }
     if (isWindowFull(control)) {
       return sendReport().thenApply(unused -> FULL_WINDOW_DELAY_MICROS);
     }
-    return router != null && router.hasEntries()
-        ? stageChunk(router)
-        : pollBatch(subscription, control);
+    return router != null && router.hasEntries() ? stageChunk(router) : pollBatch(subscription);
   }
 
   @Override
@@ -111,6 +133,7 @@ final class Puller extends StandbyWorker {
     }
     subscription = null;
     router = null;
+    isWaitingForFeed = false;
     unappliedChunks.clear();
   }
 
@@ -120,15 +143,23 @@ final class Puller extends StandbyWorker {
     stagedTimestamp = control.getSourceTimestamp();
     FeedOptions options =
         FeedOptions.DEFAULT
-            .withCursor(new FeedCursor(plan.sourceClusterId(), stagedTimestamp).toString())
+            .withCursor(
+                new FeedCursor(plan.sourceClusterId(), stagedTimestamp, getSourceScope(control))
+                    .toString())
             .withPartition(partitionIndex, plan.pullerSlots().size())
             .withLeaseId(standbyId);
     return callSource(client -> client.subscribeAsync(options))
         .thenApply(
             opened -> {
               subscription = (MergedSubscription) opened;
+              limitCredit(subscription);
               return 0L;
             });
+  }
+
+  private void limitCredit(MergedSubscription current) {
+    pullerCount = getPullerCount.getAsInt();
+    current.limitCredit(SERVER_CREDIT_BYTES / Math.max(1, pullerCount));
   }
 
   /** The puller that holds back the rounds has nothing unapplied, so it never waits. */
@@ -138,13 +169,10 @@ final class Puller extends StandbyWorker {
         >= TOTAL_WINDOW_BYTES / control.getPlan().pullerSlots().size();
   }
 
-  private CompletableFuture<Long> pollBatch(Subscription current, StandbyControl control) {
+  private CompletableFuture<Long> pollBatch(Subscription current) {
     return callSource(
             client ->
-                current
-                    .pollAsync(POLL_TIMEOUT)
-                    .exceptionallyCompose(Puller::explainFeedError)
-                    .thenApply(batch -> requireSameEpoch(client, control, batch)))
+                current.pollAsync(POLL_TIMEOUT).exceptionallyCompose(Puller::explainFeedError))
         .thenCompose(
             batch -> {
               isWaitingForFeed = batch.getResolvedTimestamp() <= stagedTimestamp;
@@ -165,7 +193,7 @@ final class Puller extends StandbyWorker {
     return CompletableFuture.failedFuture(
         hasGap
             ? new StandbyBrokenException("the primary has dropped commits that the standby lacks")
-            : cause);
+            : cause instanceof ProbeKvException failure ? explainScopeChange(failure) : cause);
   }
 
   private CompletableFuture<Long> stageChunk(ChangeRouter current) {

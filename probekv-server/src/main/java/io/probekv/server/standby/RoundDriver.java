@@ -1,6 +1,7 @@
 package io.probekv.server.standby;
 
 import io.probekv.client.internal.ShardControl;
+import io.probekv.protocol.control.ShardRequest;
 import io.probekv.protocol.control.ShardResult;
 import io.probekv.protocol.control.StandbyControl;
 import io.probekv.protocol.control.StandbyRequest;
@@ -30,31 +31,62 @@ final class RoundDriver extends StandbyWorker {
   /** The timeout of a vote is at least this many times the duration of the last broadcast. */
   private static final int VOTE_TIMEOUT_FACTOR = 4;
 
-  /** A promotion that cannot fence the primary still waits while rounds are this recent. */
-  private static final long MIN_IDLE_MICROS = 1_000_000;
+  private static final long SOURCE_TASK_INTERVAL_MICROS = 50_000;
+  private static final long PROBE_INTERVAL_MICROS = 500_000;
 
   private final SourceTasks sourceTasks = new SourceTasks(this);
+
+  /** That of the last requested promotion. */
+  private SourceFence fence;
+
+  private PromotionMonitor promotionMonitor;
+  private @Nullable SourceTask reportedTask;
 
   /** Every shard has this version. */
   private long syncedVersion;
 
+  /** Every shard has answered since the control had this version. */
+  private long answeredVersion;
+
   private long broadcastMicros;
   private long roundStartMicros;
   private boolean hasFreshReports;
+  private boolean hasStartedSourceTasks;
 
-  RoundDriver(ShardControl shards, SourceConnection source, long standbyId) {
-    super(shards, source, standbyId, StandbyRequest.Report.DRIVER);
+  RoundDriver(ShardControl shards, SourceConnection source, WorkerAssignment assignment) {
+    super(shards, source, assignment);
     roundStartMicros = transport.getNowMicros();
+    fence = new SourceFence(this, standbyId);
+    promotionMonitor = new PromotionMonitor(this, fence);
   }
 
   @Override
   @Nullable Throwable findDelayCause() {
-    return sourceTasks.findError();
+    return reportedTask == null ? null : reportedTask.findError();
+  }
+
+  @Override
+  boolean hasFailingSource() {
+    return findDelayCause() != null
+        || (isSpare() && (reportedTask == null || !reportedTask.hasEnded()));
   }
 
   @Override
   CompletableFuture<Long> runStep() {
+    if (!hasStartedSourceTasks) {
+      hasStartedSourceTasks = true;
+      runSourceTasks();
+    }
     StandbyControl control = getControl();
+    if (!isReportedWorker()) {
+      return probeShards(control);
+    }
+    updateFence(control);
+    // A cancellation must not wait for a shard of the standby, because the primary is fenced.
+    StandbyControl cancelled = computeCancellation(control);
+    if (cancelled != null) {
+      return sendToFirst(new StandbyRequest.Sync(cancelled));
+    }
     if (control.version() > syncedVersion) {
       return broadcastControl(control);
     }
@@ -63,13 +95,86 @@ final class RoundDriver extends StandbyWorker {
       return sendReport();
     }
     hasFreshReports = false;
-    sourceTasks.startDueTasks();
     StandbyControl next = computeNextControl(control);
     clearError();
     return next != null
         ? sendToFirst(new StandbyRequest.Sync(next))
         : CompletableFuture.completedFuture(
             Math.max(POLL_INTERVAL_MICROS, computeNextRoundMicros() - transport.getNowMicros()));
+  }
+
+  /** While another server drives the rounds, this one only tests whether it could. */
+  private CompletableFuture<Long> probeShards(StandbyControl control) {
+    return shards
+        .sendToAll(new ShardRequest.GetState(), REQUEST_TIMEOUT)
+        .thenApply(
+            results -> {
+              answeredVersion = control.version();
+              clearError();
+              return PROBE_INTERVAL_MICROS;
+            });
+  }
+
+  private void updateFence(StandbyControl control) {
+    // Before cluster version 4, all promotions have the standby's id as the owner.
+    boolean isUnused = control.settings().promotion() == null && !control.fencesSource();
+    if (isUnused || fence.getOwnerId() != control.getFenceOwnerId()) {
+      fence = new SourceFence(this, control.getFenceOwnerId());
+      promotionMonitor = new PromotionMonitor(this, fence);
+    }
+  }
+
+  private void runSourceTasks() {
+    if (isStopped()) {
+      return;
+    }
+    transport.schedule(SOURCE_TASK_INTERVAL_MICROS, this::runSourceTasks);
+    StandbyControl control = getControl();
+    updateFence(control);
+    if (control.isPromoted()) {
+      leaveSource(control);
+      return;
+    }
+    sourceTasks.followSource(control);
+    reportedTask = sourceTasks.findReportedTask();
+    if (control.liftsFence()) {
+      reportedTask = fence.getLifting();
+      fence.liftFence();
+    } else if (control.fencesSource()) {
+      promotionMonitor.recordSample(control);
+      // A standby that cannot apply the last commits would stop the primary in vain.
+      if (answeredVersion >= control.getPromotionNumber() && !isBroken()) {
+        reportedTask = fence.getFencing();
+        fence.enforceFence(control);
+      }
+    }
+  }
+
+  /** A primary that was unreachable at the promotion is fenced as soon as it returns. */
+  private void leaveSource(StandbyControl control) {
+    reportedTask = null;
+    if (control.fencesSource()
+        && control.progress().fenceTimestamp() == 0
+        && fence.findRefusal() == null) {
+      reportedTask = fence.getFencing();
+      fence.enforceFence(control);
+    } else if (control.liftsFence() && !fence.getLifting().hasEnded()) {
+      fence.liftFence();
+    } else {
+      sourceTasks.releaseSource();
+    }
+  }
+
+  /** Returns null unless a promotion has failed, or its fence has been lifted since. */
+  private @Nullable StandbyControl computeCancellation(StandbyControl control) {
+    if (control.liftsFence() && fence.getLifting().hasSucceeded()) {
+      return control.withLiftedFence();
+    }
+    String failure =
+        control.fencesSource() && !control.isPromoted()
+            ? promotionMonitor.findFailure(control)
+            : null;
+    return failure == null ? null : control.cancelPromotion(failure);
   }
 
   private long computeNextRoundMicros() {
@@ -95,6 +200,7 @@ final class RoundDriver extends StandbyWorker {
           broadcastMicros =
               Math.min(MIN_VOTE_TIMEOUT_MICROS, transport.getNowMicros() - startMicros);
           syncedVersion = control.version();
+          answeredVersion = syncedVersion;
           return 0L;
         });
   }
@@ -120,20 +226,22 @@ final class RoundDriver extends StandbyWorker {
   private @Nullable StandbyControl computeNextControl(StandbyControl control) {
     StandbyControl.Settings settings = control.settings();
     if (sourceTasks.hasVerifiedSource(settings.proposedSource())) {
-      return control.withSettings(
-          new StandbyControl.Settings(settings.proposedSource(), settings.goal()));
+      return control.withSettings(settings.withSource(settings.proposedSource(), ""));
     }
-    StandbyControl.Plan plan = control.plan() != null ? control.plan() : sourceTasks.findPlan();
+    StandbyControl.Plan plan =
+        control.plan() != null ? control.plan() : sourceTasks.findPlan(settings.source());
     StandbyControl.Progress previous = control.progress();
+    boolean isLossless = fence.isLossless();
+    boolean promotes = !control.isPromoted() && canPromote(control, isLossless);
     StandbyControl.Progress progress =
         new StandbyControl.Progress(
             previous.phase(),
             plan == null ? List.of() : mergeCopiedCounts(previous, plan),
             sourceTasks.getOffsetMicros().orElse(previous.sourceOffsetMicros()),
-            previous.fenceTimestamp() != 0
-                ? previous.fenceTimestamp()
-                : sourceTasks.getFenceTimestamp());
-    StandbyControl.Phase phase = computeNextPhase(control, plan, progress);
+            computeFenceTimestamp(control, promotes && !isLossless),
+            sourceTasks.getMemberAddresses().orElse(previous.memberAddresses()));
+    StandbyControl.Phase phase =
+        promotes ? StandbyControl.Phase.PROMOTED : computeNextPhase(control, plan, progress);
     StandbyControl.Rounds rounds =
         phase == StandbyControl.Phase.FOLLOWING ? openRoundIfDue(control) : control.rounds();
     boolean isChanged =
@@ -142,6 +250,18 @@ final class RoundDriver extends StandbyWorker {
             || progress.countCopiedRanges() != previous.countCopiedRanges()
             || progress.fenceTimestamp() != previous.fenceTimestamp();
     return isChanged ? control.withProgress(plan, progress.withPhase(phase), rounds) : null;
+  }
+
+  /** A promotion without a current check of the fence cannot rely on an earlier one. */
+  private long computeFenceTimestamp(StandbyControl control, boolean mayLoseCommits) {
+    if (mayLoseCommits) {
+      fence.discardTimestamp();
+      return 0;
+    }
+    long loggedTimestamp = control.progress().fenceTimestamp();
+    return loggedTimestamp != 0 || !control.fencesSource()
+        ? loggedTimestamp
+        : fence.getFenceTimestamp();
   }
 
   private List<Integer> mergeCopiedCounts(
@@ -171,9 +291,6 @@ final class RoundDriver extends StandbyWorker {
     if (control.isPromoted()) {
       return sourceTasks.hasReleasedSource() ? StandbyControl.Phase.DETACHED : phase;
     }
-    if (canPromote(control)) {
-      return StandbyControl.Phase.PROMOTED;
-    }
     if (plan == null) {
       return phase;
     }
@@ -182,15 +299,9 @@ final class RoundDriver extends StandbyWorker {
         : StandbyControl.Phase.FOLLOWING;
   }
 
-  private boolean canPromote(StandbyControl control) {
-    return switch (control.settings().goal()) {
-      case FOLLOW -> false;
-      case PROMOTE ->
-          control.hasAllCommits()
-              || (sourceTasks.isSourceUnreachable()
-                  && transport.getNowMicros() - roundStartMicros > MIN_IDLE_MICROS);
-      case PROMOTE_WITHOUT_FENCE -> true;
-    };
+  private boolean canPromote(StandbyControl control, boolean isLossless) {
+    return control.settings().goal() == StandbyControl.Goal.PROMOTE_WITHOUT_FENCE
+        || (control.fencesSource() && (isLossless || promotionMonitor.permitsLoss(control)));
   }
 
   private StandbyControl.Rounds openRoundIfDue(StandbyControl control) {

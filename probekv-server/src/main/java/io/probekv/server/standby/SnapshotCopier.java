@@ -3,6 +3,7 @@ package io.probekv.server.standby;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.ScanPage;
 import io.probekv.client.TransactionOptions;
+import io.probekv.client.internal.Conversions;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
 import io.probekv.protocol.ScanEntry;
@@ -10,6 +11,7 @@ import io.probekv.protocol.SlotCursor;
 import io.probekv.protocol.SnapshotInfo;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteList;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.control.ShardResult;
 import io.probekv.protocol.control.StandbyControl;
 import java.util.ArrayList;
@@ -115,7 +117,15 @@ final class SnapshotCopier {
                     transaction ->
                         transaction.scanPage(Key.of(""), cursor, Limits.MAX_SCAN_PAGE_KEYS))
                 .exceptionallyCompose(error -> explainReadError(client, name, error))
-                .thenApply(page -> Puller.requireSameEpoch(client, control, page)));
+                .thenApply(page -> requireSourceScope(control, page)));
+  }
+
+  private static ScanPage requireSourceScope(StandbyControl control, ScanPage page) {
+    Reply.Failure change = Puller.getSourceScope(control).findChange(page.scope());
+    if (change != null) {
+      throw Puller.explainScopeChange(Conversions.toException(change));
+    }
+    return page;
   }
 
   private static CompletableFuture<ScanPage> explainReadError(

@@ -1,14 +1,18 @@
 package io.probekv.server.standby;
 
 import io.probekv.client.ProbeKvClient;
+import io.probekv.client.internal.ShardControl;
 import io.probekv.protocol.control.StandbyControl;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One server's client of the primary, which its workers share. */
+/** A client of the primary, which the workers of one server may share. */
 final class SourceConnection {
+  /** Exceeds the interval of the workers' reports, and that of a waiting connection's pings. */
+  private static final long INPUT_WINDOW_MS = 1000;
+
   private final StandbyAgent.SourceConnector connector;
   private @Nullable CompletableFuture<ProbeKvClient> client;
   private long standbyId;
@@ -37,9 +41,19 @@ final class SourceConnection {
       close();
       standbyId = control.id();
       addresses = control.settings().source();
-      client = connector.connect(addresses, clusterId);
+      String members = control.progress().memberAddresses();
+      client =
+          connector.connect(members.isEmpty() ? addresses : addresses + "," + members, clusterId);
     }
     return client.thenApply(connected -> requireCluster(connected, clusterId));
+  }
+
+  /** Returns whether any bytes have arrived from the primary lately. */
+  boolean hasRecentInput() {
+    return client != null
+        && client.isDone()
+        && !client.isCompletedExceptionally()
+        && ShardControl.of(client.join()).getTransport().getInputAgeMs() < INPUT_WINDOW_MS;
   }
 
   /** Calls the primary of {@code control} at its proposed source, with a client of its own. */

@@ -4,11 +4,12 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.probekv.client.ProbeKvClient;
 import io.probekv.client.internal.ShardControl;
+import io.probekv.core.node.Node;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.shard.Shard;
-import io.probekv.core.shard.ShardHost;
 import io.probekv.protocol.control.StandbyControl;
 import io.probekv.protocol.control.StandbyRequest;
+import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.server.client.LocalClient;
 import io.probekv.server.security.SourceCredentials;
 import java.util.ArrayList;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the workers of one server. The leader of the first shard runs the {@link RoundDriver}, and
  * the leaders of the plan's shards each run a {@link Puller}, so they fail over with their shards.
- * In a cluster that is no standby, it starts no thread.
+ * The followers of those shards each run a {@link SpareWorker}. In a cluster that is no standby, it
+ * starts no thread.
  */
 public final class StandbyAgent {
   private static final long SCAN_INTERVAL_MS = 200;
@@ -35,15 +37,19 @@ public final class StandbyAgent {
     CompletableFuture<ProbeKvClient> connect(String addresses, long clusterId);
   }
 
-  /** {@code partitionIndex} is that of a puller, or {@link StandbyRequest.Report#DRIVER}. */
-  private record Assignment(long standbyId, int partitionIndex) {}
-
   private final Supplier<CompletableFuture<ProbeKvClient>> getLocalClient;
-  private final Map<Integer, List<Assignment>> assignmentsByLoop = new ConcurrentSkipListMap<>();
+  private final Map<Integer, List<WorkerAssignment>> assignmentsByLoop =
+      new ConcurrentSkipListMap<>();
 
   // These are used on the loop of the local client.
-  private final SourceConnection source;
-  private final Map<Assignment, StandbyWorker> workers = new LinkedHashMap<>();
+  private final Map<WorkerAssignment, Runnable> stopTasksByAssignment = new LinkedHashMap<>();
+  private final SourceConnection pullerSource;
+
+  /** On the pullers' connections, the replies to a fence would wait behind pages of the feed. */
+  private final SourceConnection driverSource;
+
+  private long epochId;
+  private int pullerCount;
 
   private volatile @Nullable StandbyWorker driver;
 
@@ -53,7 +59,8 @@ public final class StandbyAgent {
       SourceConnector connector,
       MeterRegistry meters) {
     this.getLocalClient = getLocalClient;
-    source = new SourceConnection(connector);
+    pullerSource = new SourceConnection(connector);
+    driverSource = new SourceConnection(connector);
     Gauge.builder("probekv.standby.lag.seconds", this, StandbyAgent::computeLagSeconds)
         .register(meters);
   }
@@ -68,17 +75,20 @@ public final class StandbyAgent {
         meters);
   }
 
-  /** Follows the leaderships of {@code host} until its loop stops. Is called on that loop. */
-  public void watchShards(Loop loop, ShardHost host) {
-    loop.schedule(SCAN_INTERVAL_MS, () -> watchShards(loop, host));
-    List<Assignment> assignments = new ArrayList<>(0);
-    for (Shard shard : host.getShards()) {
-      StandbyControl control = shard.isLeader() ? shard.findStandby() : null;
-      if (control != null) {
-        addAssignments(shard.getFirstSlot(), control, assignments);
+  /** Follows the replicas of {@code node} until its loop stops. Is called on that loop. */
+  public void watchShards(Loop loop, Node node) {
+    loop.schedule(SCAN_INTERVAL_MS, () -> watchShards(loop, node));
+    List<WorkerAssignment> assignments = new ArrayList<>(0);
+    // An earlier cluster version cannot distinguish the reports of spare workers.
+    boolean hasSpares = node.getClusterVersion() >= ClusterVersions.FOURTH;
+    for (Shard shard : node.getShardHost().getShards()) {
+      StandbyControl control = shard.findStandby();
+      if (control != null && (shard.isLeader() || (hasSpares && control.plan() != null))) {
+        int spareServerId = shard.isLeader() ? 0 : loop.getServerId();
+        addAssignments(shard.getFirstSlot(), control, spareServerId, assignments);
       }
     }
-    List<Assignment> previous = assignmentsByLoop.put(loop.getLoopIndex(), assignments);
+    List<WorkerAssignment> previous = assignmentsByLoop.put(loop.getLoopIndex(), assignments);
     if (!assignments.isEmpty() || (previous != null && !previous.isEmpty())) {
       var unused =
           getLocalClient
@@ -90,45 +100,62 @@ public final class StandbyAgent {
   }
 
   private static void addAssignments(
-      int firstSlot, StandbyControl control, List<Assignment> assignments) {
+      int firstSlot,
+      StandbyControl control,
+      int spareServerId,
+      List<WorkerAssignment> assignments) {
     if (firstSlot == 0 && control.getPhase() != StandbyControl.Phase.DETACHED) {
-      assignments.add(new Assignment(control.id(), StandbyRequest.Report.DRIVER));
+      assignments.add(
+          new WorkerAssignment(control.id(), StandbyRequest.Report.DRIVER, spareServerId));
     }
     int partitionIndex =
         control.plan() == null ? -1 : control.getPlan().pullerSlots().indexOf(firstSlot);
     if (partitionIndex >= 0 && !control.isPromoted()) {
-      assignments.add(new Assignment(control.id(), partitionIndex));
+      assignments.add(new WorkerAssignment(control.id(), partitionIndex, spareServerId));
     }
   }
 
   private void updateWorkers(ProbeKvClient client) {
-    List<Assignment> assignments =
+    List<WorkerAssignment> assignments =
         assignmentsByLoop.values().stream().flatMap(List::stream).toList();
-    for (Assignment assignment : List.copyOf(workers.keySet())) {
-      if (!assignments.contains(assignment)) {
-        Objects.requireNonNull(workers.remove(assignment)).stop();
+    // An accepted loss can set the control back, and a worker ignores earlier versions.
+    long previousEpochId = epochId;
+    epochId = ShardControl.of(client).getTransport().getEpochId();
+    for (WorkerAssignment assignment : List.copyOf(stopTasksByAssignment.keySet())) {
+      if (epochId != previousEpochId || !assignments.contains(assignment)) {
+        Objects.requireNonNull(stopTasksByAssignment.remove(assignment)).run();
       }
     }
-    StandbyWorker currentDriver = null;
-    for (Assignment assignment : assignments) {
-      StandbyWorker worker =
-          workers.computeIfAbsent(assignment, unused -> startWorker(client, assignment));
-      currentDriver = worker instanceof RoundDriver ? worker : currentDriver;
+    if (assignments.stream().noneMatch(WorkerAssignment::isDriver)) {
+      driverSource.close();
     }
-    driver = currentDriver;
-    if (workers.isEmpty()) {
-      source.close();
+    pullerCount = (int) assignments.stream().filter(assignment -> !assignment.isDriver()).count();
+    if (pullerCount == 0) {
+      pullerSource.close();
+    }
+    for (WorkerAssignment assignment : assignments) {
+      stopTasksByAssignment.computeIfAbsent(assignment, unused -> startWorker(client, assignment));
     }
   }
 
-  private StandbyWorker startWorker(ProbeKvClient client, Assignment assignment) {
+  /** Returns the task that stops the worker. */
+  private Runnable startWorker(ProbeKvClient client, WorkerAssignment assignment) {
     ShardControl shards = ShardControl.of(client);
-    StandbyWorker worker =
-        assignment.partitionIndex() == StandbyRequest.Report.DRIVER
-            ? new RoundDriver(shards, source, assignment.standbyId())
-            : new Puller(shards, source, assignment.standbyId(), assignment.partitionIndex());
+    Supplier<StandbyWorker> createWorker =
+        () ->
+            assignment.isDriver()
+                ? new RoundDriver(shards, driverSource, assignment)
+                : new Puller(shards, pullerSource, assignment, () -> pullerCount);
+    if (assignment.isSpare()) {
+      return new SpareWorker(shards, assignment, createWorker)::stop;
+    }
+    StandbyWorker worker = createWorker.get();
     worker.start();
-    return worker;
+    driver = assignment.isDriver() ? worker : driver;
+    return () -> {
+      driver = assignment.isDriver() ? null : driver;
+      worker.stop();
+    };
   }
 
   private double computeLagSeconds() {

@@ -38,17 +38,20 @@ abstract class StandbyWorker {
   final FeedTransport transport;
   final long standbyId;
   final int partitionIndex;
+  private final WorkerAssignment assignment;
   private final SourceConnection source;
   private volatile @Nullable Answer answer;
   private @Nullable Throwable stepError;
   private long nextLogMicros = Long.MIN_VALUE;
   private boolean isStopped;
+  private boolean hasProgressed;
 
-  StandbyWorker(ShardControl shards, SourceConnection source, long standbyId, int partitionIndex) {
+  StandbyWorker(ShardControl shards, SourceConnection source, WorkerAssignment assignment) {
     this.shards = shards;
     this.source = source;
-    this.standbyId = standbyId;
-    this.partitionIndex = partitionIndex;
+    this.assignment = assignment;
+    standbyId = assignment.standbyId();
+    partitionIndex = assignment.partitionIndex();
     transport = shards.getTransport();
   }
 
@@ -68,6 +71,28 @@ abstract class StandbyWorker {
 
   /** Returns why the worker makes no progress although its steps succeed, or null. */
   abstract @Nullable Throwable findDelayCause();
+
+  /** Returns whether its requests to the primary fail although its steps succeed. */
+  abstract boolean hasFailingSource();
+
+  final boolean isSpare() {
+    return assignment.isSpare();
+  }
+
+  /** Returns false if the first shard prefers the report of another server's worker. */
+  final boolean isReportedWorker() {
+    return getReports().stream()
+        .filter(report -> report.partitionIndex() == partitionIndex)
+        .allMatch(report -> report.spareServerId() == assignment.spareServerId());
+  }
+
+  final boolean isBroken() {
+    return getReports().stream().anyMatch(StandbyRequest.Report::isFatal);
+  }
+
+  final boolean hasSourceInput() {
+    return source.hasRecentInput();
+  }
 
   final void start() {
     transport.schedule(0, this::reportPeriodically);
@@ -143,6 +168,8 @@ abstract class StandbyWorker {
       nextLogMicros = transport.getNowMicros() + LOG_INTERVAL_MICROS;
       LOG.warn("The standby waits: {}", Printable.escapeText(problem));
     }
+    boolean isFatal = cause instanceof StandbyBrokenException;
+    boolean isFailing = stepError != null || hasFailingSource() || (isSpare() && !hasProgressed);
     return sendToFirst(
         new StandbyRequest.Report(
             standbyId,
@@ -150,11 +177,17 @@ abstract class StandbyWorker {
             getCopiedCount(),
             getStagedTimestamp(),
             problem,
-            cause instanceof StandbyBrokenException));
+            isFatal,
+            assignment.spareServerId(),
+            isFailing && !isFatal,
+            hasSourceInput()));
   }
 
   private static String describeError(Throwable cause) {
-    String text = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    return truncateProblem(Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+  }
+
+  static String truncateProblem(String text) {
     return text.substring(0, Math.min(text.length(), MAX_PROBLEM_LENGTH));
   }
 
@@ -200,5 +233,6 @@ abstract class StandbyWorker {
   /** Records that a step has achieved something, so the last failure no longer matters. */
   final void clearError() {
     stepError = null;
+    hasProgressed = true;
   }
 }

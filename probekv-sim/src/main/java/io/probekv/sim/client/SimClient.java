@@ -28,6 +28,9 @@ public final class SimClient {
     void sendRequest(long requestId, Request request);
 
     void close();
+
+    /** {@code onInput} is for the bytes of a reply that has not arrived whole. */
+    default void setInputListener(Runnable onInput) {}
   }
 
   /** Opens a {@link Link}. The callbacks must run on the client's loop. */
@@ -108,6 +111,7 @@ public final class SimClient {
                 listener.onInput();
               },
               () -> listener.onClosed("connection reset"));
+      link.setInputListener(listener::onInput);
       return new Transport() {
         @Override
         public void connect() {

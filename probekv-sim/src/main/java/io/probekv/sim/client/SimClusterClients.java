@@ -18,6 +18,7 @@ public final class SimClusterClients {
   private final SimCluster cluster;
   private final SimLoop clientLoop;
   private final LongSupplier computeExtraDelayMicros;
+  private LongSupplier getBytesPerSecond = () -> 0;
   private int unreachableServerId;
   private long requestCount;
 
@@ -45,6 +46,11 @@ public final class SimClusterClients {
     unreachableServerId = serverId;
   }
 
+  /** Limits the replies on each connection to {@code getRate} bytes a second, unless that is 0. */
+  public void limitBandwidth(LongSupplier getRate) {
+    getBytesPerSecond = getRate;
+  }
+
   /** Returns how many requests all clients have sent. */
   public long getRequestCount() {
     return requestCount;
@@ -66,6 +72,14 @@ public final class SimClusterClients {
             // The map lists a joining server before its process starts.
             .orElseGet(() -> SimConnection.createRefused(cluster.getSimulator()));
     return new SimClient.Link() {
+      private final ReplyQueue replyQueue =
+          new ReplyQueue(clientLoop, () -> getBytesPerSecond.getAsLong());
+
+      @Override
+      public void setInputListener(Runnable onInput) {
+        replyQueue.setInputListener(onInput);
+      }
+
       @Override
       public void sendRequest(long requestId, Request request) {
         requestCount++;
@@ -73,7 +87,7 @@ public final class SimClusterClients {
             reply -> {
               Runnable task =
                   connection.isOpen() ? () -> replies.sendReply(requestId, reply) : onReset;
-              runAfterDelay(() -> clientLoop.submitTask(task));
+              runAfterDelay(() -> clientLoop.submitTask(() -> replyQueue.addReply(reply, task)));
             };
         runAfterDelay(() -> connection.sendRequest(request, onReply));
       }

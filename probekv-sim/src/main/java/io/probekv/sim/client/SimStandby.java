@@ -1,19 +1,22 @@
 package io.probekv.sim.client;
 
 import io.probekv.client.ProbeKvClient;
-import io.probekv.core.shard.ShardHost;
+import io.probekv.core.node.Node;
 import io.probekv.server.standby.StandbyAgent;
 import io.probekv.sim.SimLoop;
 import io.probekv.sim.SimProcess;
 import io.probekv.sim.Simulator;
 import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.cluster.SimServer;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the production workers of a standby in each process of one cluster. */
 public final class SimStandby {
-  /** Every other address reaches the primary. */
+  /** Every other address reaches the primary, unless it is that of a stopped server. */
   public static final String UNREACHABLE_ADDRESS = "unreachable:7400";
 
   private static final long START_POLL_MS = 50;
@@ -23,7 +26,9 @@ public final class SimStandby {
   private final SimCluster standby;
   private final Simulator simulator;
   private final IdentityHashMap<SimProcess, StandbyAgent> agentsByProcess = new IdentityHashMap<>();
+  private final Map<Integer, Long> outageEndMicrosByServer = new HashMap<>();
   private long outageEndMicros;
+  private long bytesPerSecond;
 
   /** The clusters must share their simulator. Their link has a round trip of 50 ms. */
   public SimStandby(SimCluster primary, SimCluster standby) {
@@ -38,6 +43,23 @@ public final class SimStandby {
     outageEndMicros = Math.max(outageEndMicros, simulator.getNowMicros() + 1000 * durationMs);
   }
 
+  /** Like {@link #interruptLink}, for the messages of one server of the standby. */
+  public void interruptServerLink(int serverId, long durationMs) {
+    outageEndMicrosByServer.merge(
+        serverId, simulator.getNowMicros() + 1000 * durationMs, Math::max);
+  }
+
+  /** Limits what the primary sends on each connection. 0 means no limit. */
+  public void setBandwidth(long newBytesPerSecond) {
+    bytesPerSecond = newBytesPerSecond;
+  }
+
+  private boolean isReachable(String address) {
+    return !address.equals(UNREACHABLE_ADDRESS)
+        && primary.getServers().stream()
+            .noneMatch(server -> server.getAddress().equals(address) && !server.isRunning());
+  }
+
   private void startAgents() {
     simulator.scheduleMs(START_POLL_MS, this::startAgents);
     for (SimServer server : standby.getServers()) {
@@ -50,27 +72,30 @@ public final class SimStandby {
   private StandbyAgent startAgent(SimServer server) {
     SimProcess process = server.getProcess();
     SimClusterClients sourceClients =
-        new SimClusterClients(primary, process.getLoop(0), this::computeDelayMicros);
+        new SimClusterClients(
+            primary, process.getLoop(0), () -> computeDelayMicros(server.getId()));
+    sourceClients.limitBandwidth(() -> bytesPerSecond);
     ProbeKvClient localClient =
         new SimClusterClients(standby, process.getLoop(0), () -> 0).createClient(server.getMap());
     StandbyAgent agent =
         new StandbyAgent(
             () -> CompletableFuture.completedFuture(localClient),
             (addresses, clusterId) ->
-                addresses.equals(UNREACHABLE_ADDRESS)
+                Arrays.stream(addresses.split(",")).noneMatch(this::isReachable)
                     ? CompletableFuture.failedFuture(
                         new IllegalStateException("connection refused"))
                     : CompletableFuture.completedFuture(
                         sourceClients.createClient(primary.getMap())),
             process.getMeters());
     for (SimLoop loop : process.getLoops()) {
-      ShardHost host = server.getNode(loop.getLoopIndex()).getShardHost();
-      loop.submitTask(() -> agent.watchShards(loop, host));
+      Node node = server.getNode(loop.getLoopIndex());
+      loop.submitTask(() -> agent.watchShards(loop, node));
     }
     return agent;
   }
 
-  private long computeDelayMicros() {
-    return ONE_WAY_MICROS + Math.max(0, outageEndMicros - simulator.getNowMicros());
+  private long computeDelayMicros(int serverId) {
+    long endMicros = Math.max(outageEndMicros, outageEndMicrosByServer.getOrDefault(serverId, 0L));
+    return ONE_WAY_MICROS + Math.max(0, endMicros - simulator.getNowMicros());
   }
 }

@@ -13,6 +13,7 @@ import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.Subscription;
 import io.probekv.client.internal.ShardControl;
 import io.probekv.client.internal.StandbyAdmin;
+import io.probekv.client.internal.StandbyAdmin.PromotionMode;
 import io.probekv.client.internal.StandbyStatus;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
@@ -45,14 +46,21 @@ import org.jspecify.annotations.Nullable;
 public final class StandbySimulation {
   private static final long MAX_PROMOTION_MS = 10_000;
   private static final long TIMEOUT_MS = 180_000;
+  private static final long SLOW_BYTES_PER_SECOND = 50_000;
 
   /** The state of the primary during the promotion. */
   private enum PrimaryState {
     HEALTHY,
     /** The faults of both clusters continue. */
     FAULTY,
+    /** The link is slow, and one server of the standby cannot use it. */
+    POOR_LINK,
     POWER_LOSS,
-    CUT_OFF
+    CUT_OFF;
+
+    boolean isLost() {
+      return this == POWER_LOSS || this == CUT_OFF;
+    }
   }
 
   private final Simulator simulator;
@@ -129,9 +137,7 @@ public final class StandbySimulation {
         .isNull();
     long lostCount = commits.stream().filter(commit -> commit.timestamp() > timestamp).count();
     assertThat(lostCount == 0 || !status.lossless()).as("no loss was reported").isTrue();
-    assertThat(status.lossless() || primaryState != PrimaryState.HEALTHY)
-        .as("nothing is lost")
-        .isTrue();
+    assertThat(status.lossless() || primaryState.isLost()).as("nothing is lost").isTrue();
     reads.checkReads(commits, coverage);
     EndChecks checks = new EndChecks(standby);
     standby.waitUntilResolved(
@@ -149,12 +155,21 @@ public final class StandbySimulation {
         link.interruptLink(
             simulator.getRandom().nextLong(250L << simulator.getRandom().nextInt(7)));
       }
+      if (simulator.drawBoolean(0.1)) {
+        link.interruptServerLink(
+            simulator.drawElement(standby.getServers()).getId(),
+            simulator.getRandom().nextLong(20_000));
+      }
+      if (simulator.drawBoolean(0.1)) {
+        link.setBandwidth(simulator.drawElement(List.of(0L, SLOW_BYTES_PER_SECOND)));
+      }
       simulator.drawElement(schedules).runRandomFault(maxGapMs);
     }
   }
 
   private void endFaults() {
     schedules.forEach(FaultSchedule::endFaults);
+    link.setBandwidth(0);
     primary.getServers().forEach(SimServer::start);
     primary.waitUntilHealthy();
     standby.waitUntilHealthy();
@@ -168,26 +183,48 @@ public final class StandbySimulation {
     if (primaryState == PrimaryState.POWER_LOSS) {
       primary.getServers().forEach(SimServer::cutPower);
     } else if (primaryState == PrimaryState.CUT_OFF) {
-      link.interruptLink(2 * MAX_PROMOTION_MS);
+      link.interruptLink(3 * MAX_PROMOTION_MS);
+    } else if (primaryState == PrimaryState.POOR_LINK) {
+      link.setBandwidth(SLOW_BYTES_PER_SECOND);
+      link.interruptServerLink(simulator.drawElement(standby.getServers()).getId(), TIMEOUT_MS);
+    }
+    if (primaryState.isLost()) {
+      assertThat(runPromotion(PromotionMode.LOSSLESS, primaryState))
+          .as("a promotion without the primary")
+          .isCompletedExceptionally();
+      return clients.awaitResult(runPromotion(PromotionMode.ALLOW_LOSS, primaryState));
     }
     long startMs = simulator.getNowMs();
+    PromotionMode mode =
+        primaryState != PrimaryState.FAULTY && simulator.drawBoolean(0.5)
+            ? PromotionMode.ALLOW_LOSS
+            : PromotionMode.LOSSLESS;
     while (true) {
-      CompletableFuture<StandbyStatus> promotion = admin.promote(true);
-      if (primaryState == PrimaryState.FAULTY) {
-        runFaults(4);
-        endFaults();
-      }
-      simulator.runUntil("the promotion", TIMEOUT_MS, promotion::isDone);
-      if (primaryState != PrimaryState.FAULTY) {
-        assertThat(simulator.getNowMs() - startMs).as("promotion").isLessThan(MAX_PROMOTION_MS);
-      }
-      // A long fault can outlast the command, which the operator then repeats.
+      CompletableFuture<StandbyStatus> promotion = runPromotion(mode, primaryState);
+      // A long fault cancels the promotion or outlasts the command, which the operator then
+      // repeats.
       if (primaryState != PrimaryState.FAULTY
           || !promotion.isCompletedExceptionally()
           || simulator.getNowMs() - startMs > TIMEOUT_MS) {
         return clients.awaitResult(promotion);
       }
     }
+  }
+
+  /** Returns the result once it is complete. */
+  private CompletableFuture<StandbyStatus> runPromotion(
+      PromotionMode mode, PrimaryState primaryState) {
+    long startMs = simulator.getNowMs();
+    CompletableFuture<StandbyStatus> promotion = admin.promote(mode);
+    if (primaryState == PrimaryState.FAULTY) {
+      runFaults(4);
+      endFaults();
+    }
+    simulator.runUntil("the promotion", TIMEOUT_MS, promotion::isDone);
+    if (primaryState == PrimaryState.HEALTHY || primaryState.isLost()) {
+      assertThat(simulator.getNowMs() - startMs).as("promotion").isLessThan(MAX_PROMOTION_MS);
+    }
+    return promotion;
   }
 
   private <T> @Nullable T fetchStatusOrNull(Function<StandbyStatus, @Nullable T> getField) {

@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.probekv.client.Operations;
-import io.probekv.client.ProbeKvClient;
 import io.probekv.client.TransactionOptions;
+import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.Subscription;
 import io.probekv.client.internal.ShardControl;
 import io.probekv.client.internal.StandbyAdmin;
+import io.probekv.client.internal.StandbyAdmin.PromotionMode;
 import io.probekv.client.internal.StandbyStatus;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
@@ -17,46 +18,21 @@ import io.probekv.protocol.WriteList;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnRequest;
-import io.probekv.protocol.control.ShardRequest;
 import io.probekv.protocol.control.WriteMode;
 import io.probekv.protocol.feed.FeedRequest;
-import io.probekv.sim.Simulator;
-import io.probekv.sim.client.SimClusterClients;
 import io.probekv.sim.client.SimStandby;
-import io.probekv.sim.cluster.SimCluster;
 import io.probekv.sim.cluster.SimServer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A standby of six servers and two shards, 50 ms from a primary of three and five. */
-final class StandbyTest {
-  private static final Key COUNTER = Key.of("counter");
-  private static final long RESTORE_OWNER_ID = 9;
-
-  private final SimCluster primary =
-      SimCluster.startCluster(1, new SimCluster.Settings(3, 5).withStaticPlacement());
-  private final Simulator simulator = primary.getSimulator();
-  private final SimCluster standby =
-      new SimCluster(simulator, new SimCluster.Settings(6, 2).withStaticPlacement());
-  private final SimStandby link = new SimStandby(primary, standby);
-  private final SimClusterClients clients = new SimClusterClients(primary);
-  private final ProbeKvClient primaryClient = clients.createClient(primary.getMap());
-  private final ProbeKvClient standbyClient =
-      new SimClusterClients(standby).createClient(standby.getMap());
-  private final StandbyAdmin admin = new StandbyAdmin(standbyClient, status -> {});
-
-  @BeforeEach
-  void awaitStandbyCluster() {
-    standby.waitUntilHealthy();
-  }
-
+/** How a standby starts and follows. */
+final class StandbyTest extends StandbyFixture {
   @Test
   void commitIsReadableWithinHalfASecondAndWritesAreRefused() {
     startStandby();
@@ -103,7 +79,7 @@ final class StandbyTest {
     assertThat(clients.awaitResult(admin.start("other:7400", 1)).source()).isEqualTo("other:7400");
     assertThatThrownBy(() -> clients.awaitResult(admin.start(SimStandby.UNREACHABLE_ADDRESS, 1)))
         .hasMessageContaining("keeps the source other:7400");
-    assertThat(clients.awaitResult(admin.promote(true)).lossless()).isTrue();
+    assertThat(clients.awaitResult(admin.promote(PromotionMode.LOSSLESS)).lossless()).isTrue();
   }
 
   @Test
@@ -116,14 +92,14 @@ final class StandbyTest {
 
     assertThat(readText(standbyClient, COUNTER)).isEqualTo("1");
     assertThat(fetchStatus().problems()).containsExactly("connection refused");
-    assertThat(clients.awaitResult(admin.promote(true)).lossless()).isTrue();
+    assertThat(clients.awaitResult(admin.promote(PromotionMode.LOSSLESS)).lossless()).isTrue();
   }
 
   @Test
   void promotionWaitsForTheEndOfThePrimarysRestore() {
     startStandby();
     setPrimaryMode(WriteMode.Kind.RESTORING);
-    CompletableFuture<StandbyStatus> promotion = admin.promote(true);
+    CompletableFuture<StandbyStatus> promotion = admin.promote(PromotionMode.LOSSLESS);
     simulator.runForMs(20_000);
     assertThat(promotion).isNotDone();
     assertThat(fetchStatus().problems()).singleElement().asString().contains("incomplete restore");
@@ -144,7 +120,7 @@ final class StandbyTest {
     setPrimaryMode(WriteMode.Kind.RESTORING);
     link.interruptLink(15_000);
 
-    assertThat(clients.awaitResult(admin.promote(true)).lossless()).isFalse();
+    assertThat(clients.awaitResult(admin.promote(PromotionMode.ALLOW_LOSS)).lossless()).isFalse();
     simulator.runForMs(30_000);
 
     assertThatThrownBy(() -> commitWrite(primaryClient, new Write.Delete(COUNTER)))
@@ -162,7 +138,7 @@ final class StandbyTest {
             standby.openConnection(1).sendRequest(new TxnRequest.Get(List.of(COUNTER))));
 
     assertThat(reply.toString()).contains("has not copied its primary yet");
-    assertThatThrownBy(() -> clients.awaitResult(admin.promote(false)))
+    assertThatThrownBy(() -> clients.awaitResult(admin.promote(PromotionMode.NO_FENCE)))
         .hasMessageContaining("first copy is incomplete");
   }
 
@@ -185,7 +161,7 @@ final class StandbyTest {
     clients.awaitResult(primaryClient.executeAsync("streamed", options, payment));
     long paidMs = simulator.getNowMs();
 
-    assertThat(clients.awaitResult(admin.promote(true)).lossless()).isTrue();
+    assertThat(clients.awaitResult(admin.promote(PromotionMode.LOSSLESS)).lossless()).isTrue();
     simulator.runForMs(20_000);
     clients.awaitResult(standbyClient.executeAsync("copied", options, payment));
     clients.awaitResult(standbyClient.executeAsync("streamed", options, payment));
@@ -222,7 +198,7 @@ final class StandbyTest {
     simulator.runForMs(2000);
     assertThat(fetchStatus().lagMs()).isLessThan(500);
 
-    long timestamp = clients.awaitResult(admin.promote(true)).timestamp();
+    long timestamp = clients.awaitResult(admin.promote(PromotionMode.LOSSLESS)).timestamp();
 
     AtomicLong commitTimestamp = new AtomicLong();
     clients.awaitResult(
@@ -249,7 +225,7 @@ final class StandbyTest {
     standby.getServers().forEach(SimServer::start);
     standby.waitUntilHealthy();
 
-    assertThat(clients.awaitResult(admin.promote(true)).lossless()).isTrue();
+    assertThat(clients.awaitResult(admin.promote(PromotionMode.LOSSLESS)).lossless()).isTrue();
     assertThat(readText(standbyClient, COUNTER)).isEqualTo("100");
   }
 
@@ -270,7 +246,7 @@ final class StandbyTest {
       simulator.runForMs(20);
     }
 
-    assertThat(clients.awaitResult(admin.promote(true)).lossless()).isTrue();
+    assertThat(clients.awaitResult(admin.promote(PromotionMode.LOSSLESS)).lossless()).isTrue();
     assertThat(standby.getMap().shards()).hasSizeGreaterThan(5);
     assertThat(keys).allSatisfy(key -> assertThat(readText(standbyClient, key)).isEqualTo("200"));
   }
@@ -301,9 +277,9 @@ final class StandbyTest {
     simulator.runForMs(3000);
 
     assertThat(fetchStatus().state()).isEqualTo(StandbyStatus.State.BROKEN);
-    assertThatThrownBy(() -> clients.awaitResult(admin.promote(true)))
+    assertThatThrownBy(() -> clients.awaitResult(admin.promote(PromotionMode.LOSSLESS)))
         .hasMessageContaining("has dropped commits");
-    assertThat(clients.awaitResult(admin.promote(false)).lossless()).isFalse();
+    assertThat(clients.awaitResult(admin.promote(PromotionMode.NO_FENCE)).lossless()).isFalse();
     simulator.runForMs(10_000);
     commitWrite(primaryClient, new Write.Delete(COUNTER));
     commitWrite(standbyClient, new Write.Delete(COUNTER));
@@ -313,7 +289,7 @@ final class StandbyTest {
   void promotionLeavesNoLeaseOrSnapshotAndTheFenceCanBeLifted() {
     startStandby();
     clients.awaitResult(standbyClient.getFeedAdmin().setRetentionAsync(Duration.ofHours(1), false));
-    clients.awaitResult(admin.promote(true));
+    clients.awaitResult(admin.promote(PromotionMode.LOSSLESS));
     Subscription feed = clients.awaitResult(standbyClient.subscribeAsync(FeedOptions.DEFAULT));
     commitWrite(standbyClient, new Write.Delete(COUNTER));
     simulator.runForMs(3000);
@@ -328,27 +304,77 @@ final class StandbyTest {
     commitWrite(primaryClient, new Write.Delete(COUNTER));
   }
 
-  private void startStandby() {
-    clients.awaitResult(admin.start("primary:7400", simulator.getRandom().nextLong() | 1));
-    assertThat(clients.awaitResult(admin.awaitCatchUp()).state())
-        .isEqualTo(StandbyStatus.State.FOLLOWING);
+  @Test
+  void connectingStandbyRefusesReads() {
+    link.interruptLink(5000);
+    var unused = admin.start("primary:7400", 1);
+    simulator.runForMs(500);
+
+    assertThat(fetchStatus().state()).isEqualTo(StandbyStatus.State.CONNECTING);
+    for (int shardId = 1; shardId <= 2; shardId++) {
+      TxnRequest get = new TxnRequest.Get(List.of(standby.findKey(shardId, "key")));
+      assertThat(standby.awaitReply(standby.openConnection(1).sendRequest(get)).toString())
+          .contains("has not copied its primary yet");
+    }
   }
 
-  private void setPrimaryMode(WriteMode.Kind kind) {
-    ShardRequest request = new ShardRequest.SetWriteMode(WriteMode.of(kind, RESTORE_OWNER_ID), 0);
-    clients.awaitResult(ShardControl.of(primaryClient).sendToAll(request, Duration.ofSeconds(10)));
+  @Test
+  void restartedStandbyFindsThePrimaryWithoutTheServerInItsSource() {
+    SimServer seed = primary.getServer(1);
+    clients.awaitResult(admin.start(seed.getAddress(), 1));
+    clients.awaitResult(admin.awaitCatchUp());
+    seed.kill();
+    standby.getServers().forEach(SimServer::kill);
+    standby.getServers().forEach(SimServer::start);
+    simulator.runForMs(5000);
+    commitWrite(primaryClient, new Write.Add(COUNTER, 1, Write.NO_FLOOR));
+    simulator.runForMs(15_000);
+
+    assertThat(readText(standbyClient, COUNTER)).isEqualTo("1");
   }
 
-  private StandbyStatus fetchStatus() {
-    return clients.awaitResult(admin.fetchStatus());
-  }
+  @Test
+  void namedSnapshotHasAllOfARoundThatWasOpenWhileItsKeyExpired() {
+    startStandby();
+    String tag = "{" + standby.findKey(2, "tag") + "}";
+    Key plainKey = Key.of(tag + "plain");
+    Key ttlKey = Key.of(tag + "ttl");
+    Instant time = FeedCursor.toInstant(fetchStatus().timestamp()).plusSeconds(8);
+    var unused = standbyClient.getSnapshotAdmin().createAsync("cut-off", time, Duration.ofHours(1));
+    simulator.runForMs(3000);
+    Runnable writePair =
+        () -> {
+          byte[] value = Long.toString(simulator.getNowMs()).getBytes(StandardCharsets.UTF_8);
+          var unusedResult =
+              primaryClient.writeAsync(
+                  List.of(new Write.Put(plainKey, value, 0), new Write.Put(ttlKey, value, 12_000)));
+        };
+    for (int i = 0; i < 100; i++) {
+      simulator.scheduleMs(20L * i, writePair);
+    }
+    simulator.runForMs(1000);
+    simulator.runUntil(
+        "a vote of shard 2",
+        5000,
+        () -> standby.getLeader(2).getShard(2).findStandby().rounds().isOpen());
+    SimServer driver = standby.getLeader(1);
+    simulator.runUntil(
+        "the decision of shard 1", 5000, () -> !driver.getShard(1).findStandby().rounds().isOpen());
+    List<SimServer> firstReplicas =
+        standby.getServers().stream().filter(server -> server.findStatus(1) != null).toList();
+    firstReplicas.forEach(SimServer::kill);
+    simulator.runForMs(60_000);
+    assertThat(standby.getLeader(2).getShard(2).findStandby().rounds().isOpen()).isTrue();
+    firstReplicas.forEach(SimServer::start);
+    standby.waitUntilHealthy();
+    simulator.runForMs(10_000);
 
-  private void commitWrite(ProbeKvClient client, Write write) {
-    clients.awaitResult(client.writeAsync(List.of(write)));
-  }
+    List<byte[]> values =
+        clients.awaitResult(
+            standbyClient.runTransactionAsync(
+                TransactionOptions.READ_ONLY.withSnapshot("cut-off"),
+                transaction -> transaction.getAll(List.of(plainKey, ttlKey))));
 
-  private @Nullable String readText(ProbeKvClient client, Key key) {
-    byte[] value = clients.awaitResult(client.getAllAsync(List.of(key))).get(0);
-    return value == null ? null : new String(value, StandardCharsets.UTF_8);
+    assertThat(values.get(1)).isNotNull().isEqualTo(values.get(0));
   }
 }

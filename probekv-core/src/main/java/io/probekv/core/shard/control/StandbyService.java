@@ -13,8 +13,6 @@ import io.probekv.protocol.control.WriteMode;
 import io.probekv.protocol.wire.ClusterVersions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class StandbyService {
   private final LeaderContext context;
   private final WriteGate gate;
-  private final Map<Integer, StandbyRequest.Report> reportsByPartition = new TreeMap<>();
+  private final WorkerReports reports = new WorkerReports();
 
   /** The control after the last proposed command. */
   private @Nullable StandbyControl control;
@@ -47,13 +45,14 @@ final class StandbyService {
     }
     if (request instanceof StandbyRequest.Configure configure) {
       proposeControl(configureControl(current, configure), onDone);
+    } else if (request instanceof StandbyRequest.Promote) {
+      proposeControl(requestPromotion(current, StandbyControl.Goal.FOLLOW), onDone);
     } else if (request instanceof StandbyRequest.Sync sync) {
-      syncControl(sync.control(), onDone);
+      syncControl(current, sync.control(), onDone);
     } else if (request instanceof StandbyRequest.Stage stage) {
       stageChanges(current, stage.changes(), onDone);
     } else if (request instanceof StandbyRequest.Report report) {
-      reportsByPartition.values().removeIf(earlier -> earlier.standbyId() != report.standbyId());
-      reportsByPartition.merge(report.partitionIndex(), report, StandbyRequest.Report::mergeLater);
+      reports.addReport(report, context.loop.getMonotonicMs());
       context.replica.confirmLeadership(onDone);
     }
   }
@@ -65,9 +64,9 @@ final class StandbyService {
   }
 
   List<StandbyRequest.Report> listReports() {
-    return reportsByPartition.values().stream()
-        .filter(report -> control != null && report.standbyId() == control.id())
-        .toList();
+    return control == null
+        ? List.of()
+        : reports.listReports(control.id(), context.loop.getMonotonicMs());
   }
 
   private boolean isStandby(long standbyId) {
@@ -78,45 +77,64 @@ final class StandbyService {
     return context.state.getFirstSlot() == 0;
   }
 
-  private StandbyControl configureControl(
-      @Nullable StandbyControl current, StandbyRequest.Configure request) {
-    StandbyControl.Settings settings = request.settings();
+  private boolean hasFourthVersion() {
+    return context.environment.clusterVersion.getAsInt() >= ClusterVersions.FOURTH;
+  }
+
+  private void requireFirstShard() {
     if (!isFirstShard()) {
       throw createError("is not the first shard");
     }
+  }
+
+  private StandbyControl configureControl(
+      @Nullable StandbyControl current, StandbyRequest.Configure request) {
+    String requestedSource = request.settings().source();
+    StandbyControl.Goal goal = request.settings().goal();
+    requireFirstShard();
     if (current == null) {
       // The version continues that of an earlier standby, whose requests may still arrive.
       long version = control == null ? 1 : control.version() + 1;
-      return StandbyControl.createInitial(request.standbyId(), version, settings);
+      return StandbyControl.createInitial(
+          request.standbyId(), version, new StandbyControl.Settings(requestedSource, goal));
     }
-    if (settings.goal() == StandbyControl.Goal.FOLLOW
-        && current.settings().goal() != StandbyControl.Goal.FOLLOW) {
+    if (goal != StandbyControl.Goal.FOLLOW) {
+      return requestPromotion(current, goal);
+    }
+    if (current.isPromotionRequested()) {
       throw new RequestException(ErrorCode.ERR, "the standby's promotion has been requested");
     }
-    if (settings.goal() != StandbyControl.Goal.FOLLOW && !current.isPromoted()) {
-      requirePromotable(current, settings.goal());
-    }
-    String source = current.settings().source();
-    String requestedSource = settings.source().isEmpty() ? source : settings.source();
+    StandbyControl.Settings settings = current.settings();
+    String source = requestedSource.isEmpty() ? settings.source() : requestedSource;
     return current.withSettings(
-        current.plan() == null
-                || requestedSource.equals(source)
-                || context.environment.clusterVersion.getAsInt() < ClusterVersions.FOURTH
-            ? new StandbyControl.Settings(requestedSource, settings.goal())
-            : new StandbyControl.Settings(source, settings.goal(), requestedSource));
+        current.plan() == null || source.equals(settings.source()) || !hasFourthVersion()
+            ? settings.withSource(source, "")
+            : settings.withSource(settings.source(), source));
   }
 
-  private void requirePromotable(StandbyControl current, StandbyControl.Goal goal) {
-    boolean fences = goal == StandbyControl.Goal.PROMOTE;
-    if (current.isCopying() || (fences && current.plan() == null)) {
+  /** The goal {@code FOLLOW} requests a promotion without a loss. */
+  private StandbyControl requestPromotion(
+      @Nullable StandbyControl current, StandbyControl.Goal goal) {
+    requireFirstShard();
+    boolean fences = goal != StandbyControl.Goal.PROMOTE_WITHOUT_FENCE;
+    if (current == null || current.isCopying() || (fences && current.plan() == null)) {
       throw new RequestException(
           ErrorCode.ERR, "the standby cannot be promoted, because its first copy is incomplete");
     }
+    StandbyControl.Settings settings = current.settings();
+    if (fences && current.isPromoted()) {
+      return current.withSettings(settings);
+    }
+    return fences && (goal == StandbyControl.Goal.FOLLOW || hasFourthVersion())
+        ? current.startPromotion(goal)
+        : current.withSettings(settings.withGoal(goal, settings.promotion()));
   }
 
-  private void syncControl(StandbyControl next, Runnable onDone) {
+  private void syncControl(@Nullable StandbyControl current, StandbyControl next, Runnable onDone) {
     long version = control == null ? 0 : control.version();
-    if (isFirstShard() ? next.version() == version + 1 : next.version() > version) {
+    if (isFirstShard()
+        ? next.version() == version + 1
+        : current == null || next.supersedes(current)) {
       proposeControl(next, onDone);
     } else if (syncListeners != null) {
       syncListeners.add(onDone);
@@ -146,7 +164,7 @@ final class StandbyService {
     context.log.appendCommand(
         new ShardCommand.SyncStandby(next, timestamp, shardTime),
         () -> {
-          if (control != null && control.version() == next.version()) {
+          if (next.equals(control)) {
             syncListeners = null;
           }
           if (mayWrite) {

@@ -102,9 +102,15 @@ public final class WriteGate {
     return isRestricted
         ? new Vote.Refused(
             ErrorCode.UNAVAILABLE,
-            "refuses writes: " + mode.describeCluster(),
+            "refuses writes: " + describeMode(),
             FailureReason.WRITES_DISABLED.getId())
         : new Vote.Refused(ErrorCode.UNAVAILABLE, "is changing its write mode");
+  }
+
+  private String describeMode() {
+    return mode.kind() == WriteMode.Kind.STANDBY && !control.followsPrimary(mode.ownerId())
+        ? "the cluster must be empty to follow a primary, and is being checked"
+        : mode.describeCluster();
   }
 
   /** Precedes the proposal of a command whose writes commit at or after {@code timestamp}. */

@@ -82,7 +82,19 @@ public final class ControlState {
 
   /** Returns the timestamp before which the keys are an incomplete copy of a primary. */
   public long getMinReadTimestamp() {
-    return minReadTimestamp;
+    return standby != null && standby.getPhase() == StandbyControl.Phase.CONNECTING
+        ? Long.MAX_VALUE
+        : minReadTimestamp;
+  }
+
+  /** Returns false until {@code standby start} has found the cluster empty. */
+  public boolean followsPrimary(long standbyId) {
+    return standby != null && standby.id() == standbyId;
+  }
+
+  /** Returns the latest timestamp up to {@code limit} at or before which no round can commit. */
+  long computeResolvedTimestamp(long limit) {
+    return voteTimestamp == 0 ? limit : Math.min(limit, voteTimestamp - 1);
   }
 
   void setMode(WriteMode newMode) {

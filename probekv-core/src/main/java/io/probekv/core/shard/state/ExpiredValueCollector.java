@@ -81,10 +81,15 @@ public final class ExpiredValueCollector {
 
   /** Returns the cutoff at {@code timestamp}, or one that no new retained snapshot precedes. */
   private ExpiryCutoff findSweptCutoff(long timestamp) {
-    // A commit that a named snapshot has may yet replace a value that expired after the snapshot.
+    // A commit or a round that a named snapshot has may yet replace a value that expired after the
+    // snapshot.
     if (layers.isRecording()
         && layers.isLate(
-            state.getTransactions().computeResolvedTimestamp(state.getMaxTimestamp()) + 1)) {
+            state
+                    .getControl()
+                    .computeResolvedTimestamp(
+                        state.getTransactions().computeResolvedTimestamp(state.getMaxTimestamp()))
+                + 1)) {
       return ExpiryCutoff.INITIAL;
     }
     long maxSweptTimestamp = state.getMaxTimestamp() - ExpiryHistory.MIN_SPAN_MICROS;
