@@ -37,7 +37,7 @@ def count_moves(cluster: ProcessCluster, group_id: int) -> int:
 def create_old_cluster(zones: str, *server_options: object) -> ProcessCluster:
     """Returns a cluster of one shard that starts on the previous release, which can grow from one or two servers."""
     cluster = ProcessCluster(zones, 1, "--no-balancing", *server_options)
-    cluster.launcher = os.environ["OLD_LAUNCHER"]
+    cluster.launcher = os.environ["LAUNCHER_1_1"]
     return cluster
 
 

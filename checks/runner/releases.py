@@ -1,13 +1,16 @@
-"""Builds the previous release, which scripts get as OLD_LAUNCHER. Usage: python3 -m checks.runner.releases."""
+"""Builds the releases whose launchers scripts get. Usage: python3 -m checks.runner.releases."""
 
 import fcntl
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from checks.runner.jobs import Job
 
-PREVIOUS_RELEASE = "d019e2ef"
+# OLD_LAUNCHER is the previous release. The other serves scripts that need what only 1.1.0 does.
+COMMITS_BY_VARIABLE = {"OLD_LAUNCHER": "5931ab18", "LAUNCHER_1_1": "d019e2ef"}
 
 
 def build_launcher(checkout: Path) -> str:
@@ -16,16 +19,16 @@ def build_launcher(checkout: Path) -> str:
     return launcher
 
 
-def build_previous_release(checkout: Path) -> str:
+def build_release(checkout: Path, commit: str) -> str:
     """Returns the launcher, which is built once into target/. Fails if the checkout's history lacks the commit."""
-    directory = checkout.resolve() / "target/releases" / PREVIOUS_RELEASE
+    directory = checkout.resolve() / "target/releases" / commit
     directory.parent.mkdir(parents=True, exist_ok=True)
     with directory.with_suffix(".lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not (directory / "built").exists():
             shutil.rmtree(directory, ignore_errors=True)
             directory.mkdir()
-            archive = subprocess.check_output(["git", "-C", checkout, "archive", PREVIOUS_RELEASE])
+            archive = subprocess.check_output(["git", "-C", checkout, "archive", commit])
             subprocess.run(["tar", "-x", "-C", directory], input=archive, check=True)
             build_launcher(directory)
             (directory / "built").touch()
@@ -34,9 +37,14 @@ def build_previous_release(checkout: Path) -> str:
 
 def build_variables(jobs: list[Job], checkout: Path) -> dict[str, str]:
     """Returns the environment variables that jobs need."""
-    is_needed = any("OLD_LAUNCHER" in job.path.read_text() for job in jobs)
-    return {"OLD_LAUNCHER": build_previous_release(checkout)} if is_needed else {}
+    texts = [job.path.read_text() for job in jobs]
+    return {
+        variable: build_release(checkout, commit)
+        for variable, commit in COMMITS_BY_VARIABLE.items()
+        if any(variable in text for text in texts)
+    }
 
 
 if __name__ == "__main__":
-    print(build_previous_release(Path(__file__).parents[2]))
+    with ThreadPoolExecutor() as pool:
+        print(*pool.map(partial(build_release, Path(__file__).parents[2]), COMMITS_BY_VARIABLE.values()), sep="\n")

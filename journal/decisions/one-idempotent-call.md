@@ -13,7 +13,7 @@ Running `IdempotentAttempt` for it on the server would need a new request, and t
 | Question | Options | Choice |
 |---|---|---|
 | The stored form | A new component needs an envelope in every record, which `Header` and released clients would have to read. Storing only the caller's digest breaks a released promise: a repeat without a digest matches by its operations. | No new form. Without a result it is the released one with both digests. With a digest and a result it is `runIdempotent`'s, and no SHA-256 is computed. |
-| Released Java clients | Their `execute` promises to compare the operations too. | An ignorable flag selects the new rule. A server drops it before finalization, when old servers compare the operations anyway. At first `withRequestDigest` set it, so a program that only upgraded its client lost the comparison. Now the new `withDecisiveDigest` sets it, or a result does. |
+| Released Java clients | Their `execute` promises to compare the operations too. | An ignorable flag selects the new rule. A server drops it before finalization, when old servers compare the operations anyway. `withRequestDigest` sets it since 1.2.0. A separate method was tried afterwards, and withdrawn, because it refused the documented retries of programs written for 1.2.0. |
 | The reply | Echoing the result costs 128 bytes for each payment, and a new variant an envelope. | `Ok` means "the stored result is yours". Only a repeat with another result gets `Values`, which released clients take as success. |
 | The index of a decline | A component of `Failure` is lost in the record, which stores text. A prefix breaks programs that match the message's start. An index from the shard would change the vote. | The suffix `(operation N)`, found at the coordinator by matching the shard's message. |
 

@@ -2,7 +2,7 @@
 
 """Copies of a TXN.EXEC that start within half of the record's TTL apply at most once, also during a rolling upgrade.
 
-OLD_LAUNCHER (release 1.1.0) creates the cluster, and server 1 restarts with LAUNCHER. Its payments with EX 6 commit, and are
+LAUNCHER_1_1 (release 1.1.0) creates the cluster, and server 1 restarts with LAUNCHER. Its payments with EX 6 commit, and are
 resent at once while a transaction locks their accounts for 7.5 s. With --control all servers are upgraded.
 """
 import collections, os, signal, sys, time
@@ -15,7 +15,7 @@ PAYMENT_COUNT = 24
 
 
 def check_promise():
-    with LocalCluster("--shards", 6, launcher=os.environ["OLD_LAUNCHER"]) as cluster:
+    with LocalCluster("--shards", 6, launcher=os.environ["LAUNCHER_1_1"]) as cluster:
         cluster.launcher = sys.argv[1]
         for index in range(3 if IS_CONTROL else 1):
             cluster.send_signal(index, signal.SIGTERM)

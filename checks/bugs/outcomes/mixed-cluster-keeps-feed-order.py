@@ -4,7 +4,7 @@
 
 Six servers hold two shards. Two voters of the first outlive the other servers and commit. All but
 one of those two restart with wall clocks that are 1 h behind, and the second shard commits. The
-remaining voter runs OLD_LAUNCHER in one round, and this release in the other. With --control all
+remaining voter runs LAUNCHER_1_1 in one round, and this release in the other. With --control all
 clocks are right. It needs libfaketime.
 """
 
@@ -34,13 +34,13 @@ def read_feed(cluster: ProcessCluster, *options: str) -> Generator[Any, None, No
 
 def start_server(server: Server, is_old: bool) -> None:
     cluster = server.cluster
-    cluster.launcher = os.environ["OLD_LAUNCHER"] if is_old else get_launcher()
+    cluster.launcher = os.environ["LAUNCHER_1_1"] if is_old else get_launcher()
     server.start(None, **create_clock_environment(cluster.root / "clock-offset"))
 
 
 def check() -> Result:
     cluster = ProcessCluster("abcabc", 2, "--no-balancing")
-    cluster.launcher = os.environ["OLD_LAUNCHER"]
+    cluster.launcher = os.environ["LAUNCHER_1_1"]
     with cluster:
         (cluster.root / "clock-offset").write_text("+0\n" if IS_CONTROL else "-3600\n")
         cluster.run_checked("feed", "--retention", "1d")

@@ -2,7 +2,7 @@
 
 """A new execute call of the previous release's client commits on free keys, also with an earlier failure's age.
 
-The client of OLD_LAUNCHER (release 1.1.0) repeats a payment once a second with withAge(e.getAge()) and a record TTL of
+The client of LAUNCHER_1_1 (release 1.1.0) repeats a payment once a second with withAge(e.getAge()) and a record TTL of
 10 s. Its account is locked until 5 s after the first failure. --control uses the client of LAUNCHER.
 """
 
@@ -17,7 +17,7 @@ from checks.harness.script import IS_CONTROL, run_script
 def check_promise():
     with LocalCluster("--servers", 1) as cluster:
         if not IS_CONTROL:
-            cluster.launcher = os.environ["OLD_LAUNCHER"]
+            cluster.launcher = os.environ["LAUNCHER_1_1"]
         holder = Connection(cluster.ports[0])
         token = holder.call_until_success("TXN.BEGIN", "GETFORUPDATE", "customer")[0]
         program = cluster.start_java("KeptAge.java", cluster.addresses)

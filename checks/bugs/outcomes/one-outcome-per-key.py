@@ -6,7 +6,7 @@ Each payment has several copies: concurrent ones, ones near its record's expiry,
 stalls connections, and delivers their input even after the client has closed them. The control has no faults.
 
 Environment for longer runs:
-  MODE        cluster, large (5 servers), standalone, or upgrade (with a rollback to OLD_LAUNCHER, and its client)
+  MODE        cluster, large (5 servers), standalone, or upgrade (with a rollback to LAUNCHER_1_1, and its client)
   DURATION    seconds of load
   SEED        of the payments and the faults
   FAULTS      comma-separated names of the inject_ methods
@@ -362,7 +362,7 @@ class FaultInjector:
 
     def run(self):
         if MODE == "upgrade":
-            for launcher in get_launcher(), os.environ["OLD_LAUNCHER"], get_launcher():
+            for launcher in get_launcher(), os.environ["LAUNCHER_1_1"], get_launcher():
                 self.replace_release(launcher)
             log_event(self.cluster.run_checked("upgrade finalize"))
             self.workload.is_finalized = True
@@ -498,7 +498,7 @@ def repeat_after_restore(source, workload, backup_process):
 
 
 def check_promise():
-    launcher = os.environ["OLD_LAUNCHER"] if MODE == "upgrade" else get_launcher()
+    launcher = os.environ["LAUNCHER_1_1"] if MODE == "upgrade" else get_launcher()
     with PaymentCluster({"standalone": 1, "large": 5}.get(MODE, 3), launcher) as cluster:
         for server in cluster.list_servers():
             StallingProxy(server.port, 0.001)

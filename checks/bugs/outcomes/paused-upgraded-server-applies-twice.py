@@ -2,7 +2,7 @@
 
 """During a rolling upgrade, a TXN.EXEC in a paused server's socket does not outlive the record of its resend.
 
-OLD_LAUNCHER (release 1.1.0) creates the cluster, and server 1 restarts with LAUNCHER. It is paused for 9 s. The resend
+LAUNCHER_1_1 (release 1.1.0) creates the cluster, and server 1 restarts with LAUNCHER. It is paused for 9 s. The resend
 goes to an old server, which keeps the record for only its EX of 5 s, or with --control one day.
 """
 
@@ -18,7 +18,7 @@ PAYMENT = ["TXN.EXEC", "payment", "EX", 86400 if IS_CONTROL else 5, "ADD", "merc
 
 
 def check_promise() -> Result:
-    with LocalCluster("--shards", 3, launcher=os.environ["OLD_LAUNCHER"]) as cluster:
+    with LocalCluster("--shards", 3, launcher=os.environ["LAUNCHER_1_1"]) as cluster:
         cluster.launcher = get_launcher()
         cluster.stop_server(0, signal.SIGTERM)
         cluster.start_server(0)

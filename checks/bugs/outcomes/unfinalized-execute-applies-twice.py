@@ -2,7 +2,7 @@
 
 """Before `upgrade finalize`, copies of an execute that start within half of the record's TTL apply at most once.
 
-OLD_LAUNCHER (release 1.1.0) creates the cluster, which restarts with LAUNCHER. A payment with a record TTL of 6 s commits, and is
+LAUNCHER_1_1 (release 1.1.0) creates the cluster, which restarts with LAUNCHER. A payment with a record TTL of 6 s commits, and is
 repeated at once while its account is locked for 7.5 s. --control finalizes first.
 """
 import os, sys
@@ -12,7 +12,7 @@ from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_promise():
-    with LocalCluster("--servers", 1, launcher=os.environ["OLD_LAUNCHER"]) as cluster:
+    with LocalCluster("--servers", 1, launcher=os.environ["LAUNCHER_1_1"]) as cluster:
         cluster.run_command("cluster", "stop", "--dir", cluster.directory)
         cluster.launcher = sys.argv[1]
         cluster.start_servers()

@@ -2,7 +2,7 @@
 
 """Before `upgrade finalize`, one execute applies at most once, also if a copy waits in a paused server's socket.
 
-OLD_LAUNCHER (release 1.1.0) creates the cluster, which restarts with LAUNCHER. --control finalizes first.
+LAUNCHER_1_1 (release 1.1.0) creates the cluster, which restarts with LAUNCHER. --control finalizes first.
 """
 import os, sys
 
@@ -12,7 +12,7 @@ from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_promise():
-    with LocalCluster("--shards", 6, "--zone-rtt-ms", 20, launcher=os.environ["OLD_LAUNCHER"]) as cluster:
+    with LocalCluster("--shards", 6, "--zone-rtt-ms", 20, launcher=os.environ["LAUNCHER_1_1"]) as cluster:
         cluster.run_command("cluster", "stop", "--dir", cluster.directory)
         cluster.launcher = sys.argv[1]
         cluster.start_servers()

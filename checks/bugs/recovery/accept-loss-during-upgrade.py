@@ -3,7 +3,7 @@
 """`accept-loss` must refuse a mixed cluster, and must work while two unrelated servers of the old release are down.
 
 One that returns with the old release must exit, because it cannot quarantine a lost log.
-OLD_LAUNCHER is the launcher of release 1.1.0. --control leaves the unrelated servers running until they are upgraded.
+LAUNCHER_1_1 is the launcher of release 1.1.0. --control leaves the unrelated servers running until they are upgraded.
 """
 
 import os
@@ -17,7 +17,7 @@ from checks.harness.script import IS_CONTROL, Result, log_event, run_script, wai
 
 
 def run_scenario() -> Result:
-    old_launcher = os.environ["OLD_LAUNCHER"]
+    old_launcher = os.environ["LAUNCHER_1_1"]
     cluster = ProcessCluster("abc", 1, "--no-balancing")
     new_launcher, cluster.launcher = cluster.launcher, old_launcher
     with cluster:

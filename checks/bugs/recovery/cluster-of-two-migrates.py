@@ -1,6 +1,6 @@
 # resources: cpus=1 memory_gb=1.5 seconds=65 tmpfs
 
-"""A cluster of two servers from OLD_LAUNCHER opens whole, refuses a third server, and moves by backup and restore.
+"""A cluster of two servers from LAUNCHER_1_1 opens whole, refuses a third server, and moves by backup and restore.
 
 --control skips the power loss and the lost disk.
 """

@@ -1,6 +1,6 @@
 # resources: cpus=1 memory_gb=1.5 seconds=60 tmpfs
 
-"""Three servers whose groups OLD_LAUNCHER left with one voter keep their data, and `status` leads to a new cluster.
+"""Three servers whose groups LAUNCHER_1_1 left with one voter keep their data, and `status` leads to a new cluster.
 
 `status --check-shards` must fail, because the shards have too few replicas. --control skips the first server's reboot.
 """

@@ -2,7 +2,7 @@
 
 """An image from when the first server was a sole voter must neither serve nor harm the cluster that has grown since.
 
-OLD_LAUNCHER grows one server to the voters 1, 3 and 4. One image is from before the growth, and one from after the join
+LAUNCHER_1_1 grows one server to the voters 1, 3 and 4. One image is from before the growth, and one from after the join
 of server 2, which stops before it learns of the later servers. Each starts on a restored machine whose only seed is
 itself, while 3 and 4 are down. --control starts on the current disk instead.
 """

@@ -2,7 +2,7 @@
 
 """During an upgrade, a drain must finish although an upgraded server once had a replica of a shard's parent.
 
-OLD_LAUNCHER is the launcher of release 1.1.0. --control restarts server 3 without upgrading it.
+LAUNCHER_1_1 is the launcher of release 1.1.0. --control restarts server 3 without upgrading it.
 """
 
 import os
@@ -14,7 +14,7 @@ from checks.harness.script import IS_CONTROL, log_event, require_setup, run_scri
 
 def run_scenario():
     cluster = ProcessCluster("abc", 1, "--no-balancing")
-    new_launcher, old_launcher = cluster.launcher, os.environ["OLD_LAUNCHER"]
+    new_launcher, old_launcher = cluster.launcher, os.environ["LAUNCHER_1_1"]
     cluster.launcher = old_launcher
     with cluster:
         cluster.join_server("c")

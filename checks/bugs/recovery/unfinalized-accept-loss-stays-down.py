@@ -2,7 +2,7 @@
 
 """Before `upgrade finalize`, `accept-loss` must resume a survivor that missed the replacement of both other voters.
 
-OLD_LAUNCHER is the launcher of release 1.1.0. --control finalizes the upgrade before the loss.
+LAUNCHER_1_1 is the launcher of release 1.1.0. --control finalizes the upgrade before the loss.
 """
 import os, signal, subprocess, time
 
@@ -13,7 +13,7 @@ from checks.harness.script import IS_CONTROL, log_event, require_setup, run_scri
 
 def run_scenario():
     cluster = ProcessCluster("abc", 1, "--no-balancing")
-    new_launcher, cluster.launcher = cluster.launcher, os.environ["OLD_LAUNCHER"]
+    new_launcher, cluster.launcher = cluster.launcher, os.environ["LAUNCHER_1_1"]
     with cluster:
         cluster.launcher = new_launcher
         for number in (1, 2, 3):

@@ -2,7 +2,7 @@
 
 """`accept-loss` of a counter's home shard must keep the payments that committed on healthy shards alone.
 
-OLD_LAUNCHER founds the cluster, and every server is upgraded. --control also runs `upgrade finalize`.
+LAUNCHER_1_1 founds the cluster, and every server is upgraded. --control also runs `upgrade finalize`.
 """
 
 import collections
@@ -20,7 +20,7 @@ OPENING_BALANCE = 1_000_000
 
 def run_scenario():
     cluster = ProcessCluster("abcabc", 2, "--no-balancing", "--rebuild-delay-ms", "600000")
-    new_launcher, cluster.launcher = cluster.launcher, os.environ["OLD_LAUNCHER"]
+    new_launcher, cluster.launcher = cluster.launcher, os.environ["LAUNCHER_1_1"]
     with cluster:
         cluster.launcher = new_launcher
         for server in cluster.servers.values():

@@ -2,7 +2,7 @@
 
 """An active, upgraded server must be ready after its replicas have moved to servers of release 1.1.0.
 
-OLD_LAUNCHER is the launcher of release 1.1.0. --control restarts server 3 without upgrading it.
+LAUNCHER_1_1 is the launcher of release 1.1.0. --control restarts server 3 without upgrading it.
 """
 
 import os
@@ -15,7 +15,7 @@ from checks.harness.script import IS_CONTROL, run_script, wait_until
 
 def run_scenario():
     cluster = ProcessCluster("abc", 1, "--no-balancing")
-    new_launcher, cluster.launcher = cluster.launcher, os.environ["OLD_LAUNCHER"]
+    new_launcher, cluster.launcher = cluster.launcher, os.environ["LAUNCHER_1_1"]
     with cluster:
         cluster.join_server("c")
         write_keys(cluster[1], "committed")

@@ -2,7 +2,7 @@
 
 """A snapshot to a server of the previous release must survive a reset connection, as it does within one release.
 
-Server 3 restarts with an empty disk on OLD_LAUNCHER, in an unfinalized cluster whose other servers run LAUNCHER.
+Server 3 restarts with an empty disk on LAUNCHER_1_1, in an unfinalized cluster whose other servers run LAUNCHER.
 Proxies close each connection after RESET_BYTES. --control restarts server 3 on LAUNCHER.
 """
 
@@ -62,7 +62,7 @@ def run_proxy(server):
 def main():
     with ManualCluster(3) as cluster:
         first, second, rebuilt = cluster.list_servers()
-        new_launcher, cluster.launcher = cluster.launcher, os.environ["OLD_LAUNCHER"]
+        new_launcher, cluster.launcher = cluster.launcher, os.environ["LAUNCHER_1_1"]
         for server in cluster.list_servers():
             server.address = f"127.0.0.1:{server.port + PROXY_PORT_OFFSET}"
             start_thread(run_proxy, server)
@@ -82,7 +82,7 @@ def main():
         rebuilt.stop()
         shutil.rmtree(rebuilt.data_directory)
         resets_enabled.set()
-        cluster.launcher = new_launcher if IS_CONTROL else os.environ["OLD_LAUNCHER"]
+        cluster.launcher = new_launcher if IS_CONTROL else os.environ["LAUNCHER_1_1"]
         rebuilt.start()
         start_time = time.monotonic()
         is_repaired = wait_until(lambda: "has recovered group 1 " in rebuilt.read_log(), REPAIR_TIMEOUT_SECONDS)

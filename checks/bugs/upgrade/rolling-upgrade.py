@@ -1,10 +1,10 @@
 # resources: cpus=3 memory_gb=2.5 seconds=130
 
-"""A cluster of 1.1.0 upgrades one server at a time, rolls back, upgrades again and finalizes, and loses no payment.
+"""A cluster of 1.2.0 upgrades one server at a time, rolls back, upgrades again and finalizes, and loses no payment.
 
-The Java client of 1.1.0, from OLD_LAUNCHER, makes the payments and audits them.
-The control restarts the servers on 1.1.0 only.
-After the finalization, 1.1.0 refuses the directories.
+The Java client of 1.2.0, from OLD_LAUNCHER, makes the payments and audits them.
+The control restarts the servers on 1.2.0 only.
+After the finalization, 1.2.0 refuses the directories.
 """
 
 import os
@@ -74,15 +74,15 @@ def check_promise():
                 return True, f"the payments during the {name} ended with: {bench.read_output()[-600:]}"
             print(name, bench.read_output().splitlines()[-1])
         if backup.poll() is not None:
-            return True, f"the backup of 1.1.0 exited: {backup.read_output()[-300:]}"
+            return True, f"the backup of 1.2.0 exited: {backup.read_output()[-300:]}"
         backup.terminate()
         backup.wait(30)
         if not IS_CONTROL:
             cluster.stop_server(0)
             cluster.launcher = OLD_LAUNCHER
             cluster.start_server(0)
-            if cluster.is_running(0) or "is too old for cluster version 3" not in cluster.read_log(0):
-                return True, f"1.1.0 did not refuse a finalized directory: {cluster.read_log(0)[-300:]}"
+            if cluster.is_running(0) or "is too old for cluster version 4" not in cluster.read_log(0):
+                return True, f"1.2.0 did not refuse a finalized directory: {cluster.read_log(0)[-300:]}"
             cluster.launcher = NEW_LAUNCHER
         exit_code, output = cluster.run_command("verify-backup", path, check=False)
         return exit_code != 0, f"all {len(phases)} audits passed; {output}"

@@ -2,7 +2,7 @@
 
 """A server neither migrates nor joins while a member runs cluster version 1, and migrates once all have stopped.
 
-OLD_LAUNCHER runs the directories of 1.0.0 without a finalization. There is no control.
+LAUNCHER_1_1 runs the directories of 1.0.0 without a finalization. There is no control.
 """
 
 import os
@@ -27,7 +27,7 @@ def read_files(directory):
 
 def check():
     isolate_script()
-    with FixtureCluster("3923dc48", os.environ["OLD_LAUNCHER"]) as cluster:
+    with FixtureCluster("3923dc48", os.environ["LAUNCHER_1_1"]) as cluster:
         require_setup(cluster.describe_version().startswith("Cluster version 1,"), "cluster version 1")
         cluster.stop_server(2)
         cluster.launcher, server = get_launcher(), cluster.servers[2]

@@ -77,7 +77,7 @@ final class Ledger {
     appendPosting(operations, order.merchant, order.amount, newPaymentId, order.time);
     TransactionOptions options =
         createOptions("checkout", order.time)
-            .withDecisiveDigest((order.merchant + " " + order.amount).getBytes(UTF_8));
+            .withRequestDigest((order.merchant + " " + order.amount).getBytes(UTF_8));
     try {
       String key = Keys.formatRequest(order.customer, "pay:" + order.id);
       return new String(

@@ -316,7 +316,7 @@ public final class AsyncTransaction implements TransactionWriter, AutoCloseable 
               operations,
               window,
               options.getRequestDigest(),
-              options.isDigestDecisive(),
+              /* isDigestDecisive= */ options.getRequestDigest().length > 0,
               result);
         };
   }

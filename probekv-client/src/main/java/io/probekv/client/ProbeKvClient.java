@@ -246,8 +246,7 @@ public final class ProbeKvClient implements AutoCloseable {
 
   /**
    * Like {@link #execute(String, TransactionOptions, Operations)}, and stores {@code result}, of up
-   * to 64 KiB, with the commit. A request digest is then {@linkplain
-   * TransactionOptions#withDecisiveDigest decisive}.
+   * to 64 KiB, with the commit.
    *
    * @return the result of the first call that committed under {@code key}, or null if it had none
    */

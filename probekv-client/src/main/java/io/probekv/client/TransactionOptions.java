@@ -41,7 +41,6 @@ public final class TransactionOptions {
     Duration recordTtl = Duration.ZERO;
     @Nullable Instant recordExpiry;
     byte[] requestDigest = IdempotencyRecord.NO_DIGEST;
-    boolean isDigestDecisive;
     List<Key> initialLocks = List.of();
     @Nullable SnapshotReference snapshot;
     @Nullable LongConsumer commitListener;
@@ -161,25 +160,13 @@ public final class TransactionOptions {
 
   /**
    * Identifies the request of {@code runIdempotent} or {@code execute}, in up to 256 bytes. A call
-   * whose key holds a record with another digest fails with {@code IDEMPOTENCY_MISMATCH}. So does
-   * an {@code execute} without a result whose operations differ.
+   * whose key holds a record with another digest fails with {@code IDEMPOTENCY_MISMATCH}. One with
+   * the same digest gets the stored outcome, even if its operations differ.
    */
   public TransactionOptions withRequestDigest(byte[] value) {
     Arguments.requireRange(
         "requestDigest length", value.length, 0, IdempotencyRecord.MAX_DIGEST_BYTES);
-    return copyWith(
-        v -> {
-          v.requestDigest = value.clone();
-          v.isDigestDecisive = false;
-        });
-  }
-
-  /**
-   * Like {@link #withRequestDigest}, but {@code execute} gets the stored outcome of a call with the
-   * same digest even if its operations differ. It is RESP's {@code DIGEST}.
-   */
-  public TransactionOptions withDecisiveDigest(byte[] value) {
-    return withRequestDigest(value).copyWith(v -> v.isDigestDecisive = value.length > 0);
+    return copyWith(v -> v.requestDigest = value.clone());
   }
 
   /**
@@ -303,10 +290,6 @@ public final class TransactionOptions {
 
   public Consumer<ProbeKvException> abortListener() {
     return values.abortListener;
-  }
-
-  boolean isDigestDecisive() {
-    return values.isDigestDecisive;
   }
 
   byte[] getRequestDigest() {

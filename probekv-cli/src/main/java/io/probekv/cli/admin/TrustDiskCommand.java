@@ -54,7 +54,7 @@ public final class TrustDiskCommand implements Callable<Integer> {
       throw new IOException(
           "the disk of server "
               + serverId
-              + " is empty or old for the groups "
+              + " is empty or old, or has an exclusion record of release 1.2.0, for the groups "
               + reply.refusedGroupIds()
               + ". Bring the absent servers back. If their disks are lost too, start them on empty"
               + " directories and run 'probekv accept-loss'");

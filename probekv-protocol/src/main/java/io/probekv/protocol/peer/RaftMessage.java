@@ -104,6 +104,7 @@ public sealed interface RaftMessage extends PeerMessage {
    * an fsync.
    *
    * @param incarnations those that the sender knows and the receiver may lack
+   * @param termLeaders those that the sender knows, until the receiver has accepted an append
    */
   @Tag(1)
   record Append(
@@ -115,15 +116,16 @@ public sealed interface RaftMessage extends PeerMessage {
       List<LogEntry> entries,
       long commitIndex,
       int roundTripMs,
-      List<Incarnation> incarnations)
+      List<Incarnation> incarnations,
+      @Since(value = ClusterVersions.FOURTH, ignorable = true) List<TermLeader> termLeaders)
       implements RaftMessage, FromIncarnation, ToMember, StreamMessage {}
 
   /**
    * The receiver's log durably matches the sender's up to {@code matchIndex}.
    *
    * @param isRefusingEntries the receiver has dropped entries, and still has no room for them
-   * @param requiresLeaderSync an {@link Exclusion} binds the receiver, so {@code matchIndex} counts
-   *     only as far as the leader has synced its own log
+   * @param requiresLeaderSync an {@link Exclusion} binds a receiver of release 1.2.0, so {@code
+   *     matchIndex} counts only as far as the leader has synced its own log
    */
   @Tag(2)
   record AppendAccepted(
@@ -188,7 +190,8 @@ public sealed interface RaftMessage extends PeerMessage {
       Incarnation sender,
       @Fixed long nonce,
       long membershipIndex,
-      @Since(value = ClusterVersions.SECOND, ignorable = true) long term)
+      @Since(value = ClusterVersions.SECOND, ignorable = true) long term,
+      @Since(value = ClusterVersions.FOURTH, ignorable = true) List<TermLeader> termLeaders)
       implements RaftMessage, FromIncarnation, ToMember {}
 
   /**
@@ -416,8 +419,8 @@ public sealed interface RaftMessage extends PeerMessage {
       implements RaftMessage, FromIncarnation {}
 
   /**
-   * Proposes a decision on a record to a witness. Without a {@code ticket} it only asks for one,
-   * and {@code groupId} only selects the loop that gets the reply.
+   * Proposes a decision on a record to a witness. Only release 1.2.0 answers it. Without a {@code
+   * ticket} it only asks for one, and {@code groupId} only selects the loop that gets the reply.
    */
   @Tag(38)
   @Since(ClusterVersions.THIRD)
@@ -445,7 +448,7 @@ public sealed interface RaftMessage extends PeerMessage {
       int groupId, @Fixed long exclusionId, Exclusion.Decision decision, Exclusion.Ticket ticket)
       implements RaftMessage {}
 
-  /** Tells the other voters that the sender's silence will be a clean stop. */
+  /** Reserved: release 1.2.0 sends it before a clean stop. */
   @Tag(35)
   @Since(ClusterVersions.THIRD)
   record ShutdownNotice(int groupId) implements RaftMessage {}

@@ -195,6 +195,7 @@ final class PeerConnectionTest {
         List.of(new LogEntry(1, (byte) 0, new byte[payloadBytes])),
         0,
         0,
+        List.of(),
         List.of());
   }
 

@@ -44,7 +44,7 @@ final class RaftCluster {
 
   long epochNumber;
   int minQuiescentReplicaCount = Integer.MAX_VALUE;
-  int clusterVersion = ClusterVersions.THIRD;
+  int clusterVersion = ClusterVersions.getNewestSupported();
 
   RaftCluster(Simulator simulator, int serverCount, long retainedLogBytes) {
     this(simulator, serverCount, retainedLogBytes, List.of(1, 2, 3));

@@ -299,23 +299,8 @@ class ClientOutcomeTest extends SimClientFixture {
   }
 
   @Test
-  void executeWithAnEqualRequestDigestStillComparesTheOperations() {
-    TransactionOptions options = TransactionOptions.DEFAULT.withRequestDigest(new byte[] {1});
-    Operations otherDebit = new Operations().add(BALANCE, -2);
-    assertThat(awaitOutcome(startDebit(Method.EXECUTE, options))).isEqualTo("OK");
-    awaitResult(
-        client.runIdempotentAsync(
-            "interactive", options, transaction -> CompletableFuture.completedFuture(null)));
-
-    assertThat(List.of(PAYMENT_ID, "interactive"))
-        .map(key -> awaitOutcome(client.executeAsync(key, options, otherDebit)))
-        .containsOnly("IDEMPOTENCY_MISMATCH");
-    assertThat(readDebitCount()).isEqualTo(1);
-  }
-
-  @Test
   void rebuiltExecuteGetsTheFirstResultOrDecline() {
-    TransactionOptions options = TransactionOptions.DEFAULT.withDecisiveDigest(new byte[] {1});
+    TransactionOptions options = TransactionOptions.DEFAULT.withRequestDigest(new byte[] {1});
     byte[] expected = {-1, 1};
 
     for (byte copy = 1; copy <= 2; copy++) {

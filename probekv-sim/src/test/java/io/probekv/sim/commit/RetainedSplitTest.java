@@ -68,7 +68,8 @@ final class RetainedSplitTest extends LostDiskFixture {
                 append.entries(),
                 0,
                 append.roundTripMs(),
-                append.incarnations())));
+                append.incarnations(),
+                append.termLeaders())));
     return false;
   }
 

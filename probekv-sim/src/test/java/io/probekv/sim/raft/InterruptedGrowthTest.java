@@ -162,7 +162,8 @@ class InterruptedGrowthTest {
                 List.of(entry),
                 append.commitIndex(),
                 append.roundTripMs(),
-                append.incarnations())));
+                append.incarnations(),
+                append.termLeaders())));
     cluster.commitValue();
     return membership;
   }

@@ -190,12 +190,12 @@ public record HardState(
         lostIndex,
         incarnations,
         newest,
-        getHistory().withRemoval(null).withExclusions(List.of()));
+        getHistory().withRemoval(null).withoutLog());
   }
 
   /** Returns what a new replica of the group on this server must keep. */
   public HardState toInitialState() {
-    ReplicaHistory kept = history == null ? null : history.withExclusions(List.of());
+    ReplicaHistory kept = history == null ? null : history.withoutLog();
     return new HardState(
         version,
         0,

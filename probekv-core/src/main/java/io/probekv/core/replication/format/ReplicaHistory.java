@@ -5,6 +5,7 @@ import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogPosition;
 import io.probekv.protocol.peer.RaftMessage.ForkPoint;
 import io.probekv.protocol.peer.RaftMessage.Removed;
+import io.probekv.protocol.peer.TermLeader;
 import io.probekv.protocol.wire.ClusterVersions;
 import io.probekv.protocol.wire.Since;
 import java.util.List;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param learnerVoteTerm the last term in which this server may have voted for a candidate whose
  *     promotion it did not know to be committed, or 0
  * @param listedCopy reserved
- * @param exclusions the records that this replica has authored or holds
+ * @param exclusions the records that this replica has authored or held under release 1.2.0
+ * @param termLeaders the leaders of the latest terms, newest first
  */
 public record ReplicaHistory(
     @Nullable Removed removal,
@@ -30,32 +32,51 @@ public record ReplicaHistory(
     @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true) long learnerVoteTerm,
     @Since(value = ClusterVersions.SECOND, section = 3, ignorable = true)
         @Nullable ListedCopy listedCopy,
-    @Since(ClusterVersions.THIRD) List<Exclusion> exclusions) {
+    @Since(ClusterVersions.THIRD) List<Exclusion> exclusions,
+    @Since(value = ClusterVersions.FOURTH, ignorable = true) List<TermLeader> termLeaders) {
   /** Reserved: what the {@code accept-loss} of release 1.1.0 had offered. */
   public record ListedCopy(LogPosition position, long timestamp) {}
 
-  static final ReplicaHistory EMPTY = new ReplicaHistory(null, List.of(), null, 0, null, List.of());
+  static final ReplicaHistory EMPTY =
+      new ReplicaHistory(null, List.of(), null, 0, null, List.of(), List.of());
 
   /** After a recovery, only a member that took no part in it has an earlier incarnation. */
   private static final int RETAINED_INCARNATION_COUNT = 8;
 
   public ReplicaHistory withForkPoint(ForkPoint point) {
     return new ReplicaHistory(
-        removal, ownIncarnations, point, learnerVoteTerm, listedCopy, exclusions);
+        removal, ownIncarnations, point, learnerVoteTerm, listedCopy, exclusions, termLeaders);
   }
 
   public ReplicaHistory withLearnerVoteTerm(long term) {
-    return new ReplicaHistory(removal, ownIncarnations, forkPoint, term, listedCopy, exclusions);
+    return new ReplicaHistory(
+        removal, ownIncarnations, forkPoint, term, listedCopy, exclusions, termLeaders);
   }
 
   public ReplicaHistory withExclusions(List<Exclusion> records) {
     return new ReplicaHistory(
-        removal, ownIncarnations, forkPoint, learnerVoteTerm, listedCopy, records);
+        removal, ownIncarnations, forkPoint, learnerVoteTerm, listedCopy, records, termLeaders);
+  }
+
+  public ReplicaHistory withTermLeaders(List<TermLeader> leaders) {
+    return new ReplicaHistory(
+        removal, ownIncarnations, forkPoint, learnerVoteTerm, listedCopy, exclusions, leaders);
+  }
+
+  /** Omits what ends with the replica's log. */
+  ReplicaHistory withoutLog() {
+    return withExclusions(List.of()).withTermLeaders(List.of());
   }
 
   ReplicaHistory withRemoval(@Nullable Removed newRemoval) {
     return new ReplicaHistory(
-        newRemoval, ownIncarnations, forkPoint, learnerVoteTerm, listedCopy, exclusions);
+        newRemoval,
+        ownIncarnations,
+        forkPoint,
+        learnerVoteTerm,
+        listedCopy,
+        exclusions,
+        termLeaders);
   }
 
   ReplicaHistory withOwnIncarnation(Incarnation incarnation) {
@@ -65,7 +86,8 @@ public record ReplicaHistory(
         forkPoint,
         learnerVoteTerm,
         listedCopy,
-        exclusions);
+        exclusions,
+        termLeaders);
   }
 
   ReplicaHistory withRecoveryFinished() {
@@ -76,6 +98,7 @@ public record ReplicaHistory(
         forkPoint,
         learnerVoteTerm,
         null,
-        exclusions);
+        exclusions,
+        termLeaders);
   }
 }

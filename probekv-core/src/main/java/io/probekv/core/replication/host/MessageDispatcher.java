@@ -10,6 +10,7 @@ import io.probekv.core.replication.state.HardStateStore;
 import io.probekv.core.replication.state.IncarnationFencing;
 import io.probekv.core.replication.state.LeaderTracker;
 import io.probekv.core.replication.state.ReplicaState;
+import io.probekv.core.replication.state.TermLeaders;
 import io.probekv.core.replication.stream.CatchUpStreams;
 import io.probekv.core.replication.stream.LogReceiver;
 import io.probekv.protocol.peer.Incarnation;
@@ -54,6 +55,13 @@ final class MessageDispatcher {
   void handleMessage(int from, RaftMessage message) {
     LeaderState leader = replica.getLeaderState();
     Recovery recovery = replica.getRecovery();
+    if (message instanceof RaftMessage.ExclusionUpdate update) {
+      // A peer of release 1.2.0 sends it every second during an outage, so it wakes no idle group.
+      if (admitMessage(update)) {
+        state.exclusions().handleUpdate(from, update, recovery == null || recovery.isCaughtUp());
+      }
+      return;
+    }
     if (leader != null) {
       leader.observeMessage(from, message);
     } else {
@@ -65,15 +73,12 @@ final class MessageDispatcher {
         recovery.addHint(from);
       }
     }
-    if (recovery != null && !recovery.isClaimDurable()) {
+    if (!admitMessage(message)) {
       return;
     }
-    if (message instanceof RaftMessage.FromIncarnation stamped
-        && stamped.sender() != null
-        && !fencing.admitSender(stamped.sender())) {
-      return;
-    }
-    if (message instanceof RaftMessage.Fenced fenced) {
+    if (revealsConflict(message)) {
+      replica.stopAfterConflict();
+    } else if (message instanceof RaftMessage.Fenced fenced) {
       if (recovery != null || replica.membershipEvidence.mayBeMember(from)) {
         fencing.mergeIncarnations(from, List.of(fenced.current()));
       }
@@ -84,6 +89,26 @@ final class MessageDispatcher {
     } else {
       handleControlMessage(from, message);
     }
+  }
+
+  private boolean admitMessage(RaftMessage message) {
+    Recovery recovery = replica.getRecovery();
+    return (recovery == null || recovery.isClaimDurable())
+        && !(message instanceof RaftMessage.FromIncarnation stamped
+            && stamped.sender() != null
+            && !fencing.admitSender(stamped.sender()));
+  }
+
+  /** Records the leaders that {@code message} names. */
+  private boolean revealsConflict(RaftMessage message) {
+    TermLeaders leaders = state.termLeaders();
+    if (message instanceof RaftMessage.Append append) {
+      return leaders.mergeLeaders(append.termLeaders())
+          || (append.header().catchUpId() == 0
+              && leaders.recordLeader(append.header().term(), append.sender()));
+    }
+    return message instanceof RaftMessage.RecoveryRequest request
+        && leaders.mergeLeaders(request.termLeaders());
   }
 
   private void handleControlMessage(int from, RaftMessage message) {
@@ -98,6 +123,8 @@ final class MessageDispatcher {
       responder.handleRecoveryRequest(from, request);
     } else if (message instanceof RaftMessage.RecoveryReply reply && recovery != null) {
       recovery.handleReply(from, reply);
+    } else if (message instanceof RaftMessage.ExclusionReply reply) {
+      state.exclusions().handleReply(from, reply);
     } else if (message instanceof RaftMessage.CatchUpRequest request && !replica.isLeader()) {
       catchUpStreams.handleCatchUpRequest(from, request);
     } else if (message instanceof RaftMessage.Quiesce offer) {
@@ -114,6 +141,10 @@ final class MessageDispatcher {
   private void handleStreamRequest(int from, RaftMessage.StreamMessage request) {
     RaftMessage.Header header = request.header();
     replica.observeTerm(header.term());
+    if (replica.getRecovery() != null && state.termLeaders().findConflictingTerm() != 0) {
+      // Equal positions no longer imply equal entries.
+      return;
+    }
     if (!replica.isCurrentStream(header)) {
       if (header.catchUpId() == 0) {
         replica.context.loop.send(

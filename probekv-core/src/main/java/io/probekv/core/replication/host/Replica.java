@@ -37,7 +37,9 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * start, disk not proven current      -> RECOVERING ({@link Recovery})
+ * start, own exclusion record         -> RECOVERING
  * start, disk proven current          -> FOLLOWER
+ * any, two leaders of one term        -> RECOVERING, until a loss is accepted
  * RECOVERING, caught up               -> FOLLOWER
  * FOLLOWER, timeout or transfer       -> CANDIDATE ({@link Elector})
  * CANDIDATE, quorum of votes          -> LEADER ({@link LeaderState})
@@ -112,7 +114,15 @@ final class Replica
   void start(LogStore.@Nullable RecoveredLog storedLog) {
     recoveryStatus.checkDisk(storedLog);
     log.loadEntries(storedLog);
-    recovery = recoveryStatus.isRecovering() ? new Recovery(state, appliedState, this) : null;
+    state.exclusions().removeHeldRecords();
+    if (recoveryStatus.isRecovering()) {
+      recovery = new Recovery(state, appliedState, this);
+    } else if (!state.exclusions().listHolderIds().isEmpty()) {
+      recoveryStatus.markRecovering();
+      recovery = new Recovery(state, appliedState, this);
+      // The disk is proven, so only the holders must answer.
+      recovery.tryTrustDisk();
+    }
     observeTerm(log.getLastPosition().term());
     elector.stopCampaign();
     appliedState.openStateMachine();
@@ -159,6 +169,21 @@ final class Replica
     if (appliedState.isComplete()) {
       appliedState.retainState();
     }
+  }
+
+  /** Leaves every quorum. Its recovery requests make the other members do the same. */
+  void stopAfterConflict() {
+    LOGGER.error(
+        "Server {} stops group {}, whose replicas may differ, because one term had the leaders {}",
+        context.serverId,
+        groupId,
+        state.termLeaders().listLeaders());
+    becomeFollower();
+    recoveryStatus.markRecovering();
+    recoveryStatus.publishLostIndex();
+    context.tickSchedule.activateGroup(groupId);
+    recovery = new Recovery(state, appliedState, this);
+    recovery.start();
   }
 
   boolean isQuarantined() {
@@ -321,6 +346,10 @@ final class Replica
           context.serverId,
           groupId,
           hardStateStore.getTerm());
+    }
+    if (state.termLeaders().recordLeader(hardStateStore.getTerm(), fencing.getOwnIncarnation())) {
+      stopAfterConflict();
+      return;
     }
     catchUpStreams.closeStreams();
     leaderTracker.setLeaderId(context.serverId);

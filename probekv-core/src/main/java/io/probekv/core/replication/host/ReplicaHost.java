@@ -8,6 +8,7 @@ import io.probekv.core.replication.apply.Applier;
 import io.probekv.core.replication.context.HostContext;
 import io.probekv.core.replication.context.Timeouts;
 import io.probekv.core.replication.raft.LeaderState;
+import io.probekv.core.replication.recovery.Recovery;
 import io.probekv.core.replication.state.StoredState;
 import io.probekv.core.runtime.Loop;
 import io.probekv.core.storage.LogStore;
@@ -201,7 +202,8 @@ public final class ReplicaHost {
 
   /**
    * Lets the server's recovering replicas rejoin without hearing from every member, except those
-   * whose disk is provably empty or old. They still catch up with the members that answer.
+   * whose disk is provably empty or old, or that must revoke an exclusion record. They still catch
+   * up with the members that answer.
    */
   public void trustDisk(Consumer<? super ClusterReply.Resumed> onReply) {
     Set<Integer> resumedIds = new TreeSet<>();
@@ -210,8 +212,10 @@ public final class ReplicaHost {
         context.loop,
         host -> {
           for (Replica replica : host.table.getReplicas()) {
-            if (replica.getRecovery() != null) {
-              (replica.getRecovery().tryTrustDisk() ? resumedIds : refusedIds).add(replica.groupId);
+            Recovery recovery = replica.getRecovery();
+            if (recovery != null) {
+              boolean resumes = recovery.listAwaitedHolders().isEmpty() && recovery.tryTrustDisk();
+              (resumes ? resumedIds : refusedIds).add(replica.groupId);
             }
           }
         },

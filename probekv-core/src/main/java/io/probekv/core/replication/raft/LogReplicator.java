@@ -99,7 +99,7 @@ final class LogReplicator {
   }
 
   void advanceCommitIndex() {
-    long index = getQuorumValue(log.getDurableIndex(), LogSender::getMatchIndex);
+    long index = getQuorumValue(log.getDurableIndex(), LogSender::getCountedIndex);
     // Counting replicas commits only entries of the leader's own term.
     if (index >= firstIndex) {
       log.advanceCommitIndex(index);

@@ -173,7 +173,8 @@ public final class IncarnationFencing {
     saveAndSync(hardStateStore.getHardState().withIncarnation(incarnation));
   }
 
-  private void saveAndSync(HardState hardState) {
+  /** {@link #runWhenDurable} waits for this write. */
+  void saveAndSync(HardState hardState) {
     hardStateStore.saveHardState(hardState);
     pendingSyncCount++;
     context.logStore.sync(() -> pendingSyncCount--);

@@ -62,6 +62,11 @@ public final class RecoveryStatus {
     isRecovering = !isProven || hardState.hasLostData();
   }
 
+  /** Starts a recovery although the disk was proven current. This alone is not stored. */
+  public void markRecovering() {
+    isRecovering = true;
+  }
+
   public boolean isRecovering() {
     return isRecovering;
   }

@@ -18,6 +18,8 @@ public record ReplicaState(
     StoredState storedState,
     RecoveryStatus recoveryStatus,
     IncarnationFencing fencing,
+    Exclusions exclusions,
+    TermLeaders termLeaders,
     LeaderTracker leaderTracker) {
 
   public static ReplicaState create(
@@ -32,6 +34,8 @@ public record ReplicaState(
             context.logStore, groupId, hardState.withIncarnations(record.inheritedIncarnations()));
     StoredState storedState = new StoredState(context, record);
     RecoveryStatus recoveryStatus = new RecoveryStatus(context, hardStateStore, storedState);
+    IncarnationFencing fencing =
+        new IncarnationFencing(context, groupId, hardStateStore, recoveryStatus, fencingListener);
     return new ReplicaState(
         context,
         groupId,
@@ -39,7 +43,9 @@ public record ReplicaState(
         hardStateStore,
         storedState,
         recoveryStatus,
-        new IncarnationFencing(context, groupId, hardStateStore, recoveryStatus, fencingListener),
+        fencing,
+        new Exclusions(context, groupId, hardStateStore, fencing),
+        new TermLeaders(hardStateStore),
         new LeaderTracker(context, groupId, hardStateStore));
   }
 

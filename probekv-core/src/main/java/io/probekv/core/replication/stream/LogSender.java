@@ -6,6 +6,7 @@ import io.probekv.core.replication.context.Timeouts;
 import io.probekv.core.replication.state.HardStateStore;
 import io.probekv.core.replication.state.IncarnationFencing;
 import io.probekv.core.replication.state.RaftLog;
+import io.probekv.core.replication.state.TermLeaders;
 import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.peer.Incarnation;
 import io.probekv.protocol.peer.LogEntry;
@@ -50,12 +51,15 @@ public final class LogSender {
   private final RaftLog log;
   private final HardStateStore hardStateStore;
   private final IncarnationFencing fencing;
+  private final TermLeaders termLeaders;
   private final StreamSource source;
   private final RoundTripEstimator roundTrip;
   private final ArrayDeque<SentAppend> inFlight = new ArrayDeque<>();
   private long inFlightBytes;
   private long nextIndex;
   private long matchIndex;
+
+  private boolean requiresLeaderSync;
 
   /** Replies to earlier requests may come from a disk that the peer has since lost. */
   private long firstValidSequence;
@@ -99,6 +103,7 @@ public final class LogSender {
     log = source.state.log();
     hardStateStore = source.state.hardStateStore();
     fencing = source.state.fencing();
+    termLeaders = source.state.termLeaders();
     this.source = source;
     this.peerId = peerId;
     this.catchUpId = catchUpId;
@@ -115,6 +120,11 @@ public final class LogSender {
 
   public long getMatchIndex() {
     return matchIndex;
+  }
+
+  /** Returns the index up to which the peer counts toward a commit. */
+  public long getCountedIndex() {
+    return requiresLeaderSync ? Math.min(matchIndex, log.getDurableIndex()) : matchIndex;
   }
 
   public long getAcknowledgedSequence() {
@@ -328,7 +338,8 @@ public final class LogSender {
             entries,
             log.getCommitIndex(),
             roundTrip.getEstimateMs(),
-            selectIncarnations(header.sequence())));
+            selectIncarnations(header.sequence()),
+            acknowledgedSequence == 0 ? termLeaders.listLeaders() : List.of()));
     if (!entries.isEmpty()) {
       long bytes = 0;
       for (LogEntry entry : entries) {
@@ -374,6 +385,7 @@ public final class LogSender {
     }
     if (reply instanceof RaftMessage.AppendAccepted accepted) {
       recordContact(sequence, accepted.condition());
+      requiresLeaderSync = accepted.requiresLeaderSync();
       if (accepted.isRefusingEntries() && sequence > rewindSequence && snapshot == null) {
         // Heartbeats continue as probes until the peer has room.
         rewindTo(accepted.matchIndex() + 1);
