@@ -193,9 +193,10 @@ public final class BackupRun {
   public String describeCopiedKeys() {
     return String.format(
         Locale.ROOT,
-        "Backed up %s%,d keys",
+        "Backed up %s%,d keys%s",
         isResumed ? "the remaining " : "",
-        copiedKeyCount.get());
+        copiedKeyCount.get(),
+        destination.getState().header().isFiltered() ? " that match the user's key patterns" : "");
   }
 
   /** Copies until the backup is restorable, or if {@code isContinuous} until it is stopped. */

@@ -126,6 +126,10 @@ final class RestoreLock {
         : null;
   }
 
+  static String encodeProgress(Progress progress) {
+    return "restore:" + Base64.getEncoder().encodeToString(CODEC.encode(progress));
+  }
+
   /** Returns null if {@code mode} is not a restore's. */
   static @Nullable Progress decodeProgress(WriteMode mode) {
     return mode.detail().startsWith("restore:")
@@ -300,7 +304,7 @@ final class RestoreLock {
             : WriteMode.Kind.READ_WRITE,
         ownerId,
         prefix,
-        "restore:" + Base64.getEncoder().encodeToString(CODEC.encode(current)),
+        encodeProgress(current),
         /* coversMarkers= */ true);
   }
 

@@ -3,11 +3,14 @@ package io.probekv.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.probekv.client.ProbeKvException;
 import io.probekv.client.ScanPage;
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.ValueKind;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -187,6 +190,16 @@ final class ObjectBackupTest {
     try (ObjectDestination destination = new ObjectDestination("backup", null, backup)) {
       assertThat(destination.resumeBackup().resolvedTimestamp()).isEqualTo(START);
       assertThat(destination.getFeedTimestamp()).isEqualTo(START - 5);
+    }
+  }
+
+  @Test
+  void interruptedOrRepeatedStartKeepsTheLeaseOfItsJob() {
+    try (ObjectDestination destination = new ObjectDestination("backup", null, null)) {
+      assertThat(destination.isFinalFailure(new InterruptedIOException())).isFalse();
+      assertThat(destination.isFinalFailure(new ProbeKvException(ErrorCode.UNAVAILABLE, "")))
+          .isFalse();
+      assertThat(destination.isFinalFailure(new IOException("HTTP 403"))).isTrue();
     }
   }
 

@@ -1,6 +1,7 @@
 package io.probekv.sim.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.probekv.client.internal.ShardControl;
 import io.probekv.protocol.backup.BackupJob;
@@ -8,6 +9,7 @@ import io.probekv.protocol.backup.RestoreOptions;
 import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -19,17 +21,34 @@ final class BackupJobTest extends FeedFixture {
     assertThat(startJob(1, kind).id()).isEqualTo(1);
     assertThat(startJob(2, kind).id()).isEqualTo(1);
 
+    BackupJob.Status success = endFirstJob();
+
+    assertThat(startJob(1, kind).status()).as("a resent request").isEqualTo(success);
+    BackupJob repeat = startJob(3, kind);
+    assertThat(repeat.id()).isEqualTo(3);
+    assertThat(repeat.status().state()).isEqualTo(BackupJob.State.RUNNING);
+  }
+
+  @Test
+  void deposedCoordinatorCannotCreateTheSnapshotOfAnEndedJob() {
+    startJob(1, BackupJob.Kind.BACKUP);
+    endFirstJob();
+    ClusterRequest create =
+        new ClusterRequest.CreateSnapshot(BackupJob.formatSnapshotName(1), 5, 0, 60_000);
+
+    assertThatThrownBy(
+            () -> clients.awaitResult(ShardControl.of(client).getTransport().callCluster(create)))
+        .hasMessageContaining("is of a backup job that has ended");
+  }
+
+  private BackupJob.Status endFirstJob() {
     BackupJob.Status success = new BackupJob.Status(BackupJob.State.SUCCEEDED, "done", 0);
     cluster
         .getServers()
         .forEach(
             server -> server.getNode(0).getPlacement().exchangeBackupJobs(Map.of(1L, success)));
     simulator.runForMs(1000);
-
-    assertThat(startJob(1, kind).status()).as("a resent request").isEqualTo(success);
-    BackupJob repeat = startJob(3, kind);
-    assertThat(repeat.id()).isEqualTo(3);
-    assertThat(repeat.status().state()).isEqualTo(BackupJob.State.RUNNING);
+    return success;
   }
 
   private BackupJob startJob(long id, BackupJob.Kind kind) {

@@ -1,0 +1,15 @@
+# A deposed coordinator ended its successor's lease
+
+**Found by** a model tester, in release 1.2.0. A continuous job failed when the placement leader changed before its header was written.
+
+**Cause.** The interrupt counted as a failed start, which released the lease that all coordinators of a job share.
+
+**Fix.** A job releases it only after a failure that its successor would have too: a refusal of the store, an occupied prefix or an incomplete restore.
+
+**Not chosen.** Never releasing it lets a repeated command with wrong permissions take all 64 leases.
+
+**Cost.** A job that is stopped before its header leaves its lease for an hour.
+
+**Tests.** `ObjectBackupTest.interruptedOrRepeatedStartKeepsTheLeaseOfItsJob`.
+
+**Original script.** backup/deposed-coordinator-ends-lease showed the bug before the fix, and holds after it.
