@@ -19,3 +19,6 @@ and three reports of model testers had a restore or a standby in a state that ne
 **Compatibility.** A cursor gets its scope only from cluster version 4 on, because 1.2.0 cannot parse it and reports no filter. One without a scope adopts the current one, which is also how a consumer accepts a change.
 
 **Cost.** A few bytes in each page of the feed, and no request, at any number of servers. Patterns that are only reordered count as a change.
+
+**A mistake on the way.** `Manifest` took its first byte for the format version, so it refused a header with a scope, whose encoding has an envelope. The testers' scripts held anyway, since their backups failed for the right reason first;
+`WholeCopyProcessTest` found it. Release 1.2.0 refuses the manifest of such a directory for the same reason.

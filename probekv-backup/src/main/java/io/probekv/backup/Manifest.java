@@ -1,6 +1,7 @@
 package io.probekv.backup;
 
 import io.probekv.protocol.wire.Codec;
+import io.probekv.protocol.wire.UnsupportedVersionException;
 import io.probekv.server.storage.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,6 +20,10 @@ import java.util.Locale;
  */
 record Manifest(int formatVersion, BackupState state, int fileCount, long lastFileBytes) {
   private static final int FORMAT_VERSION = 3;
+
+  /** Precedes the format version if the header has a scope. */
+  private static final byte ENVELOPE_MARKER = (byte) 0xFF;
+
   static final String FILE_NAME = "manifest";
   private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
   private static final int MAX_BYTES = 1 << 16;
@@ -45,11 +50,15 @@ record Manifest(int formatVersion, BackupState state, int fileCount, long lastFi
         || ByteBuffer.wrap(bytes).getInt(body.length) != BlockReader.computeChecksum(body)) {
       throw new IOException(file + " is damaged: checksum mismatch");
     }
-    if (body[0] != FORMAT_VERSION) {
+    if (body[0] != FORMAT_VERSION && body[0] != ENVELOPE_MARKER) {
       throw new IOException(
           file + " has format version " + body[0] + ", expected " + FORMAT_VERSION);
     }
-    return CODEC.decode(body);
+    try {
+      return CODEC.decode(body);
+    } catch (UnsupportedVersionException e) {
+      throw new IOException(file + " needs a newer release: " + e.getMessage(), e);
+    }
   }
 
   void writeTo(Path directory) throws IOException {
