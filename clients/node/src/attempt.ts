@@ -1,11 +1,15 @@
 // One attempt of an interactive transaction.
 
+import { setImmediate } from "node:timers/promises";
 import type { Call } from "./call.js";
 import type { Command, Connection } from "./connection.js";
-import { excludeCommit, ProbeKvError } from "./errors.js";
-import type { Argument } from "./operations.js";
+import { createLocalError, excludeCommit, ProbeKvError } from "./errors.js";
+import { type Argument, toBytes } from "./operations.js";
 import { encodeInteractiveOptions, encodeRequestOptions } from "./options.js";
 import type { Server } from "./server.js";
+
+const MAX_REASON_BYTES = 128;
+const UNAWAITED_STEP = "the transaction's function returned while one of its steps was pending; await each of them";
 
 /** Owns a token and its connection. It begins with its first command, at the leader of that command's key. */
 export class Attempt {
@@ -14,6 +18,9 @@ export class Attempt {
   #lease?: [Server, Connection];
   #token?: Buffer;
   #hasEnded = false;
+  #hasBodyReturned = false;
+  #hasLateStep = false;
+  #pendingStepCount = 0;
   /** Steps run one at a time, because all need the first one's token. */
   #lastStep: Promise<unknown> = Promise.resolve();
 
@@ -22,9 +29,12 @@ export class Attempt {
     private readonly idempotencyKey: Argument | undefined,
   ) {}
 
+  /** Precedes each step of the transaction's function. */
   checkOpen(): void {
-    if (this.failure || this.#hasEnded) {
-      throw this.failure ?? new ProbeKvError("ERR", "the transaction has ended");
+    this.#requireActive();
+    if (this.#hasBodyReturned) {
+      this.#hasLateStep = true;
+      throw createLocalError("ERR", UNAWAITED_STEP);
     }
   }
 
@@ -33,22 +43,36 @@ export class Attempt {
     const name = isExclusive ? "GETFORUPDATE" : "GET";
     return this.#enqueueStep(async () =>
       this.#token
-        ? ((await this.#sendCommand([`TXN.${name}`, this.#token, ...keys], keys[0], false)) as (Buffer | null)[])
+        ? ((await this.#sendStep(`TXN.${name}`, keys, keys[0], false)) as (Buffer | null)[])
         : this.#beginTransaction(keys[0] ?? "", keys.length > 0 ? [name, ...keys] : []),
     );
   }
 
   readPage(prefix: Argument, options: Argument[]): Promise<unknown> {
+    this.checkOpen();
     return this.#enqueueStep(() => this.#sendStep("TXN.SCAN", [prefix, ...options], prefix, false));
   }
 
-  commit(operations: Argument[]): Promise<void> {
+  /** Commits nothing if the function has left a step pending, whose continuation may have further writes. */
+  async commit(operations: Argument[]): Promise<void> {
+    this.#hasBodyReturned = true;
+    this.#hasLateStep = this.#pendingStepCount > 0;
+    // The continuations of steps that need no reply run meanwhile.
+    await setImmediate();
+    if (this.#hasLateStep) {
+      await this.#lastStep;
+      throw (this.failure ??= createLocalError("ERR", UNAWAITED_STEP));
+    }
     return this.#enqueueStep(() => this.#endTransaction("TXN.COMMIT", operations, operations.length > 0));
   }
 
-  decline(reason: Argument): Promise<never> {
+  async decline(reason: Argument): Promise<never> {
+    this.checkOpen();
+    // With `stream`, the decoder omits a last character that is incomplete.
+    const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
+    const storedReason = decoder.decode(toBytes(reason).subarray(0, MAX_REASON_BYTES), { stream: true });
     return this.#enqueueStep(async () => {
-      await this.#endTransaction("TXN.DECLINE", [reason], false);
+      await this.#endTransaction("TXN.DECLINE", [storedReason], false);
       throw (this.failure = new ProbeKvError("CONDITION_FAILED", reason.toString()));
     });
   }
@@ -73,8 +97,15 @@ export class Attempt {
     this.#hasEnded = true;
   }
 
+  #requireActive(): void {
+    if (this.failure || this.#hasEnded) {
+      throw this.failure ?? new ProbeKvError("ERR", "the transaction has ended");
+    }
+  }
+
   #enqueueStep<T>(runStep: () => Promise<T>): Promise<T> {
-    const step = this.#lastStep.then(runStep);
+    this.#pendingStepCount++;
+    const step = this.#lastStep.then(runStep).finally(() => this.#pendingStepCount--);
     this.#lastStep = step.catch(() => {});
     return step;
   }
@@ -88,12 +119,12 @@ export class Attempt {
     if (!this.#token) {
       await this.#beginTransaction(key, []);
     }
-    return this.#sendCommand([name, this.#token!, ...rest], key, writes);
+    return this.#sendCommand(() => [name, this.#token!, ...rest], key, writes);
   }
 
   async #beginTransaction(key: Argument, firstRead: Argument[]): Promise<(Buffer | null)[]> {
     const { options, retries } = this.call;
-    const command: Command = [
+    const createCommand = (): Command => [
       "TXN.BEGIN",
       ...encodeRequestOptions(options),
       ...encodeInteractiveOptions(options),
@@ -102,28 +133,28 @@ export class Attempt {
       ...retries.encodeTimeout(),
       ...firstRead,
     ];
-    const reply = await this.#sendCommand(command, this.idempotencyKey ?? key, false);
+    const reply = await this.#sendCommand(createCommand, this.idempotencyKey ?? key, false);
     const [token, ...values] = reply as [Buffer, ...(Buffer | null)[]];
     this.#token = token;
     retries.retryToken ??= token;
     return values;
   }
 
-  async #sendCommand(command: Command, key: Argument, writes: boolean): Promise<unknown> {
-    this.checkOpen();
+  async #sendCommand(createCommand: () => Command, key: Argument, writes: boolean): Promise<unknown> {
+    this.#requireActive();
     const { retries } = this.call;
     try {
       if (!this.#lease) {
         const server = this.call.chooseServer(key);
         this.#lease = [server, await server.acquireConnection(retries.getReplyTimeoutMs())];
       }
-      return await this.#lease[1].sendCommand(command, retries.getReplyTimeoutMs());
+      return await this.call.sendCommand(this.#lease[1], createCommand);
     } catch (error) {
       if (!(error instanceof ProbeKvError)) {
         throw error;
       }
       // Every other error proves that the server has ended the transaction.
-      this.#hasEnded = error.code !== "OUTCOME_UNKNOWN";
+      this.#hasEnded = error.code !== "OUTCOME_UNKNOWN" && !error.isLocal;
       throw (this.failure = writes ? error : excludeCommit(error));
     }
   }

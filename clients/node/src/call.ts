@@ -1,6 +1,6 @@
 // The attempts of one call.
 
-import type { Command } from "./connection.js";
+import type { Command, Connection } from "./connection.js";
 import { excludeCommit, isContention, ProbeKvError } from "./errors.js";
 import type { Argument } from "./operations.js";
 import type { TransactionOptions } from "./options.js";
@@ -31,6 +31,20 @@ export class Call {
     return (this.#server = this.context.router.chooseServer(key, this.#failedServer));
   }
 
+  /** Creates the command once `connection` is ready, and sends it unless the deadline has passed. */
+  async sendCommand(connection: Connection, createCommand: () => Command): Promise<unknown> {
+    if (!connection.isReady) {
+      await connection.waitUntilReady(this.retries.getReplyTimeoutMs()).catch((error: ProbeKvError) => {
+        // Another server may have a valid certificate.
+        const canFailOver = error.isLocal && this.context.router.hasResponsiveServer();
+        throw canFailOver ? new ProbeKvError("UNAVAILABLE", error.detail) : error;
+      });
+    }
+    const command = createCommand();
+    this.retries.requireTime(command[0]);
+    return connection.sendCommand(command, this.retries.getReplyTimeoutMs());
+  }
+
   /** A server that answers may still be cut off from its peers, so the attempt after an outage uses another. */
   waitOrThrow(error: ProbeKvError): Promise<void> {
     const isOutage = !isContention(error.ownCode) && error.ownCode !== "OVERLOADED";
@@ -47,7 +61,7 @@ export class Call {
       try {
         const server = this.chooseServer(key);
         const reply = await (isPipelined
-          ? server.callPipelined(createCommand(), this.retries.getReplyTimeoutMs())
+          ? this.sendCommand(server.getPipeline(), createCommand)
           : this.#callAlone(server, createCommand));
         this.context.budget.recordSuccess();
         return reply;
@@ -64,7 +78,7 @@ export class Call {
   async #callAlone(server: Server, createCommand: () => Command): Promise<unknown> {
     const connection = await server.acquireConnection(this.retries.getReplyTimeoutMs());
     try {
-      return await connection.sendCommand(createCommand(), this.retries.getReplyTimeoutMs());
+      return await this.sendCommand(connection, createCommand);
     } finally {
       server.releaseConnection(connection);
     }

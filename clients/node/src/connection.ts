@@ -44,10 +44,10 @@ export interface ConnectionOwner {
 
 export class Connection {
   isOpen = true;
+  isReady = false;
   readonly #redis: Redis;
   readonly #ready: Promise<void>;
   readonly #responseTimer: NodeJS.Timeout;
-  #isReady = false;
   #isCorked = false;
   #pendingCount = 0;
   #replyCount = 0;
@@ -59,7 +59,9 @@ export class Connection {
     private readonly owner: ConnectionOwner,
     { credentials, failoverTimeoutMs }: ConnectionSettings,
   ) {
-    this.#redis = new Redis(owner.port, owner.host, {
+    this.#redis = new Redis({
+      host: owner.host,
+      port: owner.port,
       tls: credentials && readTlsOptions(credentials),
       lazyConnect: true,
       connectTimeout: 2 * failoverTimeoutMs,
@@ -77,9 +79,17 @@ export class Connection {
     this.#ready.catch(() => {});
   }
 
+  async waitUntilReady(timeoutMs: number): Promise<void> {
+    let timer: NodeJS.Timeout | undefined;
+    const timeout = new Promise<never>((_, reject) => {
+      timer = setTimeout(() => reject(this.#createError("UNAVAILABLE", "not ready before the timeout")), timeoutMs);
+    });
+    await Promise.race([this.#ready, timeout]).finally(() => clearTimeout(timer));
+  }
+
   /** Resolves to the reply. Without one, it rejects with OUTCOME_UNKNOWN if the command may have been sent. */
   async sendCommand(command: Command, timeoutMs: number): Promise<unknown> {
-    if (!this.#isReady) {
+    if (!this.isReady) {
       await this.#ready;
     }
     if (!this.isOpen) {
@@ -110,14 +120,14 @@ export class Connection {
       if (credentials?.password !== undefined) {
         await this.#writeCommand(["AUTH", credentials.user ?? "default", credentials.password], timeoutMs);
       }
-      this.#isReady = true;
+      this.isReady = true;
     } catch (error) {
       this.#fail();
       if (error instanceof ProbeKvError && error.code === "ERR") {
         throw error;
       }
       const isUntrusted = Boolean((this.#redis.stream as TLSSocket | undefined)?.authorizationError);
-      throw this.#createError(isUntrusted ? "ERR" : "UNAVAILABLE");
+      throw Object.assign(this.#createError(isUntrusted ? "ERR" : "UNAVAILABLE"), { isLocal: isUntrusted });
     }
   }
 

@@ -18,7 +18,7 @@ export type ErrorCode = (typeof ERROR_CODES)[number];
 const RETRY_TOKEN = /; begin again with RETRY (\w+)$/;
 const OWN_CODE = /^another copy of the request [a-z ]+; this one failed with ([A-Z_]+) /;
 const RETRY_DELAY = /; retry after (\d{1,9}) ms$/;
-const OPERATION_INDEX = /^[A-Z]+ .* failed.* \(operation (\d+)\)$/s;
+const OPERATION_INDEX = /^[A-Z]+ .* (?:failed.*|is false) \(operation (\d+)\)$/s;
 const PERMANENT_CAUSE = /refuses writes: |is too old for the TTL|cannot be determined/;
 
 /** A token is secret, so it is no property of its error, which applications log. */
@@ -34,6 +34,8 @@ export class ProbeKvError extends Error {
   retryAfterMs = 0;
   /** Whether a retry would be refused too: the record has expired, or the cluster accepts no writes. */
   isPermanent = false;
+  /** Whether this client has ended the call. That says nothing about other copies of the request. */
+  isLocal = false;
 
   constructor(
     readonly code: ErrorCode,
@@ -42,6 +44,10 @@ export class ProbeKvError extends Error {
     super(`${code} ${detail}`);
     this.ownCode = code;
   }
+}
+
+export function createLocalError(code: ErrorCode, detail: string): ProbeKvError {
+  return Object.assign(new ProbeKvError(code, detail), { isLocal: true });
 }
 
 export function isContention(code: ErrorCode): boolean {

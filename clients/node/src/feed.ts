@@ -8,7 +8,7 @@ const MAX_POLL_MS = 30_000;
 
 export interface FeedOptions {
   /** Continues after this cursor. Without it, the feed starts now. */
-  cursor?: string;
+  cursor?: string | null;
   prefixes?: readonly Data[];
   partition?: { index: number; count: number };
   maxCommitCount?: number;
@@ -101,7 +101,7 @@ export class Subscription {
   /** @internal */
   static async open(context: CallContext, options: FeedOptions): Promise<Subscription> {
     const subscription = new Subscription(context, options);
-    if (options.cursor === undefined) {
+    if (subscription.cursor === "$") {
       // A blocking read from "$" would skip commits if it were retried.
       await subscription.#readBatch([]);
     }

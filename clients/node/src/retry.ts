@@ -1,7 +1,7 @@
 // The deadline and the retries of one call. The rules are those of the Java client's asynchronous calls.
 
 import { setTimeout } from "node:timers/promises";
-import { type ErrorCode, isContention, isRetryable, ProbeKvError, RETRY_TOKENS } from "./errors.js";
+import { createLocalError, type ErrorCode, isContention, isRetryable, ProbeKvError, RETRY_TOKENS } from "./errors.js";
 import type { Argument } from "./operations.js";
 import { requirePositive, type TransactionOptions } from "./options.js";
 
@@ -60,6 +60,13 @@ export class RetryPolicy {
     this.#deadline = this.#startTime + (options.timeoutMs ?? Infinity);
     const retryTimeoutMs = options.retryTimeoutMs ?? options.timeoutMs ?? DEFAULT_RETRY_TIMEOUT_MS;
     this.#retryDeadline = Math.min(this.#deadline, this.#startTime + retryTimeoutMs);
+  }
+
+  /** Call it once the command's connection is ready. */
+  requireTime(commandName: string): void {
+    if (performance.now() >= this.#deadline) {
+      throw createLocalError("TXN_TIMEOUT", `the deadline passed before ${commandName} was sent`);
+    }
   }
 
   encodeTimeout(): Argument[] {
@@ -126,7 +133,8 @@ export class RetryPolicy {
     } else if (isRetryable(ownCode) && performance.now() >= this.#deadline) {
       ownCode = "TXN_TIMEOUT";
     }
-    const code = this.isIdempotent && ownCode !== "ERR" ? "OUTCOME_UNKNOWN" : ownCode;
+    const isInvalidRequest = ownCode === "ERR" && !error.isLocal;
+    const code = this.isIdempotent && !isInvalidRequest ? "OUTCOME_UNKNOWN" : ownCode;
     const detail = code === error.code ? error.detail : `the last attempt failed with ${error.message}`;
     const { retryAfterMs, isPermanent } = error;
     return Object.assign(new ProbeKvError(code, detail), { ownCode, retryAfterMs, isPermanent });

@@ -1,6 +1,6 @@
 // Chooses the server of an attempt. Any server accepts any key, so a stale table costs only speed.
 
-import { ProbeKvError } from "./errors.js";
+import { createLocalError } from "./errors.js";
 import { type Argument, toBytes } from "./operations.js";
 import { Server, type ServerSettings } from "./server.js";
 
@@ -60,7 +60,7 @@ export class Router {
   /** Returns the leader of `key`, unless it is avoided or is `failedServer`, where the last attempt met an outage. */
   chooseServer(key: Argument, failedServer?: Server): Server {
     if (this.#isClosed) {
-      throw new ProbeKvError("ERR", "the client is closed");
+      throw createLocalError("ERR", "the client is closed");
     }
     const intervalMs = failedServer ? MIN_REFRESH_INTERVAL_MS : REFRESH_INTERVAL_MS;
     if (this.routesToLeaders && performance.now() - this.#refreshTime >= intervalMs) {
@@ -68,6 +68,10 @@ export class Router {
     }
     const leader = this.#leaders[computeSlot(key)];
     return leader === failedServer || leader.isAvoided() ? this.#chooseRandomServer(failedServer) : leader;
+  }
+
+  hasResponsiveServer(): boolean {
+    return [...this.#servers.values()].some((server) => !server.isAvoided());
   }
 
   close(): void {

@@ -32,10 +32,9 @@ export class Server implements ConnectionOwner {
     return performance.now() < this.#avoidanceExpiry;
   }
 
-  /** Shares one connection with other calls. The server aborts a command whose lock wait delays them. */
-  async callPipelined(command: Command, timeoutMs: number): Promise<unknown> {
-    this.#pipeline = this.#pipeline?.isOpen ? this.#pipeline : this.#openConnection();
-    return this.#pipeline.sendCommand(command, timeoutMs);
+  /** Returns the connection that calls share. The server aborts a command whose lock wait delays them. */
+  getPipeline(): Connection {
+    return (this.#pipeline = this.#pipeline?.isOpen ? this.#pipeline : this.#openConnection());
   }
 
   async callControl(command: Command): Promise<unknown> {

@@ -6,6 +6,7 @@ import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { env } from "node:process";
 import { afterEach, beforeEach, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { Client, divideSlots, getDirectoryCredentials, Operations, ProbeKvError } from "probekv";
 
 // It has a RESP frame, a keyword and the suffix of an error.
@@ -190,6 +191,68 @@ test("the feed resumes at a cursor", { timeout: 120_000 }, async () => {
   await write(new Operations().put(tag + TEXT, Buffer.of(0xff)));
   const resumed = await client.subscribe({ cursor: subscription.cursor, prefixes: [tag] });
   assert.deepEqual(await readWrites(resumed), [["put", tag + TEXT, Buffer.of(0xff), null]]);
+});
+
+test("no commit is sent after the deadline", async () => {
+  const addAfterDelay = async (txn) => {
+    await setTimeout(300);
+    txn.add(balance, 1);
+  };
+  const expected = { code: "TXN_TIMEOUT", detail: /before TXN.BEGIN was sent/ };
+  await assert.rejects(client.runTransaction(addAfterDelay, { timeoutMs: 200 }), expected);
+  assert.equal(await client.get(balance), null);
+});
+
+test("a body that does not await its reads commits nothing", async () => {
+  for (const initialLocks of [[], [tag]]) {
+    let credit;
+    const transfer = (txn) => {
+      txn.add(balance, -1);
+      credit = assert.rejects(txn.getInt(tag, FOR_UPDATE).then((value) => txn.putInt(tag, value + 1n)));
+    };
+    await assert.rejects(client.runTransaction(transfer, { initialLocks }), { code: "ERR" });
+    await credit;
+    assert.deepEqual(await client.getAll([balance, tag]), [null, null]);
+  }
+});
+
+test("a long decline is stored", async () => {
+  for (const body of [(txn) => txn.decline("支".repeat(43)), (txn) => txn.add(balance, 1)]) {
+    await assert.rejects(client.runIdempotent(payment, body), { code: "CONDITION_FAILED", detail: /支{42}/ });
+  }
+});
+
+test("a false condition names its operation", async () => {
+  await assert.rejects(write(new Operations().add(balance, 1).ifExists(tag)), { operationIndex: 1 });
+});
+
+test("a failure of the client does not deny a commit", async (context) => {
+  const operations = new Operations().add(balance, 1);
+  const distrustful = createClient({ caFile: env.PROBEKV_OTHER_CA });
+  context.after(() => distrustful.close());
+  await client.execute(payment, operations);
+  client.close();
+  for (const failed of [client, distrustful]) {
+    await assert.rejects(failed.execute(payment, operations), { code: "OUTCOME_UNKNOWN", ownCode: "ERR" });
+  }
+});
+
+test("a feed from now starts at the subscription", async () => {
+  for (const cursor of [null, "$"]) {
+    assert.notEqual((await client.subscribe({ cursor })).cursor, "$");
+  }
+});
+
+test("an IPv6 address is not parsed as a URL", async (context) => {
+  const port = env.PROBEKV_RESP_ADDRESS.split(":")[1];
+  const credentials = getDirectoryCredentials(`${env.PROBEKV_USERS}/writer`);
+  const mapped = new Client(`[::ffff:127.0.0.1]:${port}`, { credentials, routesToLeaders: false });
+  context.after(() => mapped.close());
+  // The certificate does not have this form of the address.
+  await assert.rejects(
+    mapped.runTransaction((txn) => txn.get(balance), { maxAttempts: 1 }),
+    { detail: /the connection to ::ffff:127.0.0.1:\d+ failed/ },
+  );
 });
 
 test("users", async (context) => {

@@ -1,6 +1,8 @@
 """Tests the installed package on a server with TLS. checks.packages sets the PROBEKV_ variables."""
 
 import os
+import signal
+import socket
 import subprocess
 import threading
 import time
@@ -134,6 +136,69 @@ class ClientTest(unittest.TestCase):
                 self.client.execute(self.payment, Operations().put(self.balance, "1"), options)
 
         self.client.run_transaction(hold_lock)
+
+    def test_no_commit_is_sent_after_the_deadline(self):
+        def add_after_delay(txn):
+            time.sleep(0.3)
+            txn.add(self.balance, 1)
+
+        with self.expect_error("TXN_TIMEOUT") as caught:
+            self.client.run_transaction(add_after_delay, TransactionOptions(timeout_seconds=0.2))
+        self.assertIn("before TXN.BEGIN was sent", caught.exception.detail)
+        self.assertIsNone(self.client.get(self.balance))
+
+    def test_exception_of_a_signal_handler_ends_a_lock_wait(self):
+        def raise_error(*_):
+            raise TimeoutError("from the handler")
+
+        def hold_lock(txn):
+            txn.get(self.balance, for_update=True)
+            for run in (
+                self.client.run_transaction,
+                lambda function: self.client.run_idempotent(self.payment, function),
+            ):
+                signal.setitimer(signal.ITIMER_REAL, 0.3)
+                with self.assertRaisesRegex(TimeoutError, "from the handler"):
+                    run(lambda other: other.get(self.balance))
+
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, raise_error))
+        self.client.run_transaction(hold_lock)
+
+    def test_exception_of_a_signal_handler_ends_a_connect(self):
+        def raise_error(*_):
+            raise TimeoutError("from the handler")
+
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, raise_error))
+        silent_server = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        client = self.enterContext(Client(f"127.0.0.1:{silent_server.getsockname()[1]}", failover_timeout_seconds=60))
+        signal.setitimer(signal.ITIMER_REAL, 0.3)
+        self.assertRaisesRegex(TimeoutError, "from the handler", client.get, self.balance)
+
+    def test_long_decline_is_stored(self):
+        for function in (lambda txn: txn.decline("支" * 43), lambda txn: txn.add(self.balance, 1)):
+            with self.expect_error("CONDITION_FAILED") as caught:
+                self.client.run_idempotent(self.payment, function)
+            self.assertIn("支" * 42, caught.exception.detail)
+
+    def test_false_condition_names_its_operation(self):
+        with self.expect_error("CONDITION_FAILED") as caught:
+            self.write(Operations().add(self.balance, 1).if_exists(self.tag))
+        self.assertEqual(caught.exception.operation_index, 1)
+
+    def test_failure_of_the_client_does_not_deny_a_commit(self):
+        operations = Operations().add(self.balance, 1)
+        self.client.execute(self.payment, operations)
+        self.client.close()
+        for client in (
+            self.client,
+            self.enterContext(create_client(Credentials(ca_file=os.environ["PROBEKV_OTHER_CA"]))),
+        ):
+            with self.expect_error("OUTCOME_UNKNOWN") as caught:
+                client.execute(self.payment, operations)
+            self.assertEqual(caught.exception.own_code, "ERR")
+
+    def test_feed_from_now_starts_at_the_subscription(self):
+        self.assertNotEqual(self.client.subscribe("$").cursor, "$")
 
     def test_scans_and_snapshots(self):
         keys = [f"{self.tag}:{index:02}" for index in range(25)]

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from .connection import Server
+from .connection import Connection, Server
 from .errors import CONTENTION_CODES, ErrorCode, ProbeKvError, exclude_commit
 from .options import TransactionOptions
 from .retry import RetryPolicy
@@ -18,9 +18,23 @@ class Call:
         self._server: Server | None = None
         self._failed_server: Server | None = None
 
-    def choose_server(self, key: bytes) -> Server:
-        self._server = self._router.choose_server(key, self._failed_server)
+    def _choose_server(self, key: bytes) -> Server:
+        self._server = self._router.choose_server(key, self._failed_server, self.retries.get_reply_timeout())
         return self._server
+
+    def acquire_connection(self, key: bytes) -> tuple[Server, Connection]:
+        server = self._choose_server(key)
+        try:
+            return server, server.acquire_connection(self.retries.get_reply_timeout())
+        except ProbeKvError as error:
+            if error.is_local and self._router.has_responsive_server():
+                # Another server may have a valid certificate.
+                raise ProbeKvError(ErrorCode.UNAVAILABLE, error.detail) from None
+            raise
+
+    def send_command(self, server: Server, connection: Connection, command: Sequence[bytes]) -> Any:
+        self.retries.require_time(command[0])
+        return server.send_command(connection, command, self.retries.get_reply_timeout())
 
     def wait_or_raise(self, error: ProbeKvError) -> None:
         """A server that answers may still be cut off from its peers, so the attempt after an outage uses another."""
@@ -33,6 +47,10 @@ class Call:
         """Sends a command that is safe to repeat, until it succeeds or the retries end."""
         while True:
             try:
-                return self.choose_server(key).call_command(create_command(), self.retries.get_reply_timeout())
+                server, connection = self.acquire_connection(key)
+                try:
+                    return self.send_command(server, connection, create_command())
+                finally:
+                    server.release_connection(connection)
             except ProbeKvError as error:
                 self.wait_or_raise(error if writes else exclude_commit(error))

@@ -192,7 +192,9 @@ class Client:
                 value = function(transaction)
                 if inspect.isawaitable(value) or inspect.isgenerator(value) or inspect.isasyncgen(value):
                     raise TypeError(f"function returned a {type(value).__name__}, which would run after the commit")
-            except Exception:
+            except Exception as error:
+                if error is attempt.interruption:
+                    raise
                 # The exception may be the result of a stale read, or of a failure that function has caught.
                 attempt.validate_reads()
                 if attempt.failure:

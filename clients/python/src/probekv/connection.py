@@ -1,10 +1,13 @@
 """The connections to one server. No other module uses redis-py, whose own retries stay off."""
 
 import os
+import selectors
+import signal
 import socket
 import ssl
 import threading
 import time
+import traceback
 from collections import deque
 from collections.abc import Sequence
 from contextlib import suppress
@@ -17,6 +20,8 @@ import redis
 from .errors import ErrorCode, ProbeKvError, parse_error
 
 AVOIDANCE_SECONDS = 5.0
+# Neither takes a file descriptor. Windows has no poll.
+_SELECTOR_TYPE: type[selectors.BaseSelector] = getattr(selectors, "PollSelector", selectors.SelectSelector)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -55,7 +60,28 @@ class Connection(redis.Connection):
     def _connect(self) -> socket.socket:
         context = self._credentials.create_context() if self._credentials else None
         plain_socket: socket.socket = super()._connect()
-        return context.wrap_socket(plain_socket, server_hostname=self.host) if context else plain_socket
+        result = context.wrap_socket(plain_socket, server_hostname=self.host) if context else plain_socket
+        self._selector = _SELECTOR_TYPE()
+        self._selector.register(result, selectors.EVENT_READ)
+        return result
+
+    def set_timeout(self, timeout_seconds: float) -> None:
+        """Bounds each later read and write of the open socket."""
+        if open_socket := self._get_socket():
+            open_socket.settimeout(timeout_seconds)
+
+    def wait_until_readable(self, timeout_seconds: float) -> bool:
+        """Unlike can_read, it does not take the TimeoutError of a signal handler for its own timeout."""
+        return bool(self._selector.select(timeout_seconds))
+
+
+def _raise_foreign_cause(error: redis.RedisError) -> None:
+    """redis-py converts every OSError, also one that the application's signal handler raises during its I/O."""
+    cause = error.__context__
+    if isinstance(cause, OSError):
+        handlers = {getattr(signal.getsignal(number), "__code__", None) for number in signal.valid_signals()}
+        if any(frame.f_code in handlers for frame, _ in traceback.walk_tb(cause.__traceback__)):
+            raise cause from None
 
 
 class Server:
@@ -74,20 +100,25 @@ class Server:
     def is_avoided(self) -> bool:
         return time.monotonic() < self._avoidance_expiry
 
-    def acquire_connection(self) -> Connection:
+    def acquire_connection(self, timeout_seconds: float) -> Connection:
         with suppress(IndexError):
             # A forked process must not use its parent's sockets.
             while (connection := self._idle_connections.pop()).pid != os.getpid():
                 connection.disconnect()
             return connection
-        connection = Connection(self._host, self._port, self._credentials, 2 * self._failover_timeout)
+        connection = Connection(
+            self._host, self._port, self._credentials, min(timeout_seconds, 2 * self._failover_timeout)
+        )
         try:
             connection.connect()
         except redis.RedisError as error:
-            is_refused = isinstance(error, redis.AuthenticationError | redis.ResponseError) or isinstance(
-                error.__context__, ssl.SSLCertVerificationError
-            )
-            raise self._record_failure(ErrorCode.ERR if is_refused else ErrorCode.UNAVAILABLE, error) from None
+            _raise_foreign_cause(error)
+            is_untrusted = isinstance(error.__context__, ssl.SSLCertVerificationError)
+            is_refused = is_untrusted or isinstance(error, redis.AuthenticationError | redis.ResponseError)
+            failure = self._record_failure(ErrorCode.ERR if is_refused else ErrorCode.UNAVAILABLE, error)
+            failure.is_local = is_untrusted
+            raise failure from None
+        connection.set_timeout(2 * self._failover_timeout)
         return connection
 
     def release_connection(self, connection: Connection) -> None:
@@ -99,10 +130,11 @@ class Server:
             while True:
                 self._idle_connections.pop().disconnect()
 
-    def call_command(self, command: Sequence[bytes], timeout_seconds: float, *, probes: bool = True) -> Any:
-        connection = self.acquire_connection()
+    def call_command(self, command: Sequence[bytes], timeout_seconds: float) -> Any:
+        """Sends a command that never waits for a lock."""
+        connection = self.acquire_connection(timeout_seconds)
         try:
-            return self.send_command(connection, command, timeout_seconds, probes=probes)
+            return self.send_command(connection, command, timeout_seconds, probes=False)
         finally:
             self.release_connection(connection)
 
@@ -121,6 +153,7 @@ class Server:
             raise ProbeKvError(ErrorCode.ERR, str(error)) from None
         except redis.RedisError as error:
             connection.disconnect()
+            _raise_foreign_cause(error)
             raise self._record_failure(ErrorCode.OUTCOME_UNKNOWN, error) from None
         except BaseException:
             # The next command would otherwise get this one's reply.
@@ -129,12 +162,12 @@ class Server:
 
     def _wait_for_reply(self, connection: Connection, deadline: float, probes: bool) -> None:
         """A lock wait and an unresponsive server both delay a reply. A PING on another connection tells them apart."""
-        while not connection.can_read(max(0, min(self._failover_timeout / 2, deadline - time.monotonic()))):
+        while not connection.wait_until_readable(max(0, min(self._failover_timeout / 2, deadline - time.monotonic()))):
             remaining_seconds = deadline - time.monotonic()
             if remaining_seconds <= 0:
                 raise redis.TimeoutError("no reply before the timeout")
             if probes and remaining_seconds > self._failover_timeout and not self._probe_server():
-                if connection.can_read(0):
+                if connection.wait_until_readable(0):
                     return
                 raise redis.TimeoutError(f"no reply to PING within {self._failover_timeout} s")
 
@@ -143,7 +176,7 @@ class Server:
             if time.monotonic() >= self._probe_expiry:
                 self._is_responsive = False
                 with suppress(ProbeKvError):
-                    self.call_command([b"PING"], self._failover_timeout, probes=False)
+                    self.call_command([b"PING"], self._failover_timeout)
                     self._is_responsive = True
                 self._probe_expiry = time.monotonic() + self._failover_timeout / 2
             return self._is_responsive

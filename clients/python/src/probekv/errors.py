@@ -26,7 +26,7 @@ RETRYABLE_CODES = CONTENTION_CODES | {ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADE
 _RETRY_TOKEN = re.compile(r"; begin again with RETRY (\w+)$")
 _OWN_CODE = re.compile(r"another copy of the request [a-z ]+; this one failed with ([A-Z_]+) ")
 _RETRY_DELAY = re.compile(r"; retry after (\d{1,9}) ms$")
-_OPERATION_INDEX = re.compile(r"[A-Z]+ .* failed.* \(operation (\d+)\)")
+_OPERATION_INDEX = re.compile(r"[A-Z]+ .* (?:failed.*|is false) \(operation (\d+)\)")
 _PERMANENT_CAUSE = re.compile("refuses writes: |is too old for the TTL|cannot be determined")
 
 
@@ -44,6 +44,8 @@ class ProbeKvError(Exception):
     # Whether a retry would be refused too: the record has expired, or the cluster accepts no writes.
     is_permanent: bool = False
     retry_token: bytes | None = field(default=None, repr=False)
+    # Whether this client has ended the call. That says nothing about other copies of the request.
+    is_local: bool = field(default=False, repr=False)
 
     def __post_init__(self) -> None:
         super().__init__(self.code, self.detail)

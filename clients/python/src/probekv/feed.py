@@ -79,7 +79,7 @@ class Subscription:
         # A server reads ahead for its consumers, so all polls go to the leader of one arbitrary key.
         self._routing_key = os.urandom(8)
         # A blocking read from "$" would skip commits if it were retried.
-        self.cursor = self._read_batch("$", []).cursor if cursor is None else cursor
+        self.cursor = self._read_batch("$", []).cursor if cursor is None or cursor == "$" else cursor
 
     def poll(self, timeout_seconds: float = 1) -> FeedBatch:
         """Waits up to timeout_seconds for a commit. After an error, the cursor is unchanged."""

@@ -31,6 +31,12 @@ class RetryPolicy:
         # The token of the first attempt that had one, whose age the later ones inherit.
         self.retry_token: bytes | None = None
 
+    def require_time(self, command_name: bytes) -> None:
+        """Call it once the command's connection is ready."""
+        if time.monotonic() >= self._deadline:
+            detail = f"the deadline passed before {command_name.decode()} was sent"
+            raise ProbeKvError(ErrorCode.TXN_TIMEOUT, detail, is_local=True)
+
     def encode_timeout(self) -> list[bytes]:
         if self._deadline == math.inf:
             return []
@@ -80,7 +86,8 @@ class RetryPolicy:
             own_code = ErrorCode.OUTCOME_UNKNOWN
         elif own_code in RETRYABLE_CODES and time.monotonic() >= self._deadline:
             own_code = ErrorCode.TXN_TIMEOUT
-        code = ErrorCode.OUTCOME_UNKNOWN if self._is_idempotent and own_code != ErrorCode.ERR else own_code
+        is_invalid_request = own_code == ErrorCode.ERR and not error.is_local
+        code = ErrorCode.OUTCOME_UNKNOWN if self._is_idempotent and not is_invalid_request else own_code
         detail = error.detail if code == error.code else f"the last attempt failed with {error}"
         return ProbeKvError(
             code, detail, own_code, retry_after_seconds=error.retry_after_seconds, is_permanent=error.is_permanent

@@ -61,16 +61,19 @@ class Router:
         self._refresh_time = -REFRESH_INTERVAL_SECONDS
         self._is_closed = False
 
-    def choose_server(self, key: bytes, failed_server: Server | None) -> Server:
+    def choose_server(self, key: bytes, failed_server: Server | None, timeout_seconds: float) -> Server:
         """Returns the leader of key, unless it is avoided or is failed_server, where the last attempt met an outage."""
         if self._is_closed:
-            raise ProbeKvError(ErrorCode.ERR, "the client is closed")
+            raise ProbeKvError(ErrorCode.ERR, "the client is closed", is_local=True)
         interval = MIN_REFRESH_INTERVAL_SECONDS if failed_server else REFRESH_INTERVAL_SECONDS
         if self._routes_to_leaders and time.monotonic() - self._refresh_time >= interval:
-            self._refresh_table(failed_server)
+            self._refresh_table(failed_server, min(timeout_seconds, self._refresh_timeout))
         first_slots, leaders = self._table
         leader = leaders[bisect.bisect(first_slots, compute_slot(key)) - 1]
         return self._choose_random_server(failed_server) if leader is failed_server or leader.is_avoided() else leader
+
+    def has_responsive_server(self) -> bool:
+        return not all(server.is_avoided() for server in self._servers.values())
 
     def close(self) -> None:
         self._is_closed = True
@@ -82,14 +85,14 @@ class Router:
         responsive = [server for server in servers if not server.is_avoided()]
         return random.choice([server for server in responsive if server is not failed_server] or responsive or servers)
 
-    def _refresh_table(self, failed_server: Server | None) -> None:
+    def _refresh_table(self, failed_server: Server | None, timeout_seconds: float) -> None:
         if not self._refresh_lock.acquire(blocking=False):
             return
         try:
             # The attempt that follows reports any error that is not specific to SLOTS.
             with suppress(ProbeKvError):
                 server = self._choose_random_server(failed_server)
-                self._install_table(sorted(server.call_command([b"SLOTS"], self._refresh_timeout, probes=False)))
+                self._install_table(sorted(server.call_command([b"SLOTS"], timeout_seconds)))
         finally:
             self._refresh_time = time.monotonic()
             self._refresh_lock.release()

@@ -1,6 +1,6 @@
 """One attempt of an interactive transaction."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from typing import Any, NoReturn, Self
 
@@ -10,6 +10,8 @@ from .errors import ErrorCode, ProbeKvError, exclude_commit
 from .operations import Data, Operations, decode_integer, decode_text, encode_data, encode_integer, encode_keys
 from .options import encode_interactive_options, encode_request_options
 from .scan import DEFAULT_PAGE_SIZE, FIRST_CURSOR, NO_BOUNDS, ScanBounds, ScanEntry, ScanPage
+
+MAX_REASON_BYTES = 128
 
 
 class Attempt:
@@ -23,6 +25,8 @@ class Attempt:
         self._has_ended = False
         # It stays set if the transaction's function catches it.
         self.failure: ProbeKvError | None = None
+        # An exception from outside the client, such as a signal handler's, that has ended a command.
+        self.interruption: BaseException | None = None
 
     def check_open(self) -> None:
         if self.failure:
@@ -40,8 +44,9 @@ class Attempt:
     def send_step(self, name: bytes, arguments: Sequence[bytes], key: bytes, *, writes: bool = False) -> Any:
         if self._token is None:
             self._begin_transaction(key, [])
-        assert self._token is not None
-        return self._send_command([name, self._token, *arguments], key, writes)
+        token = self._token
+        assert token is not None
+        return self._send_command(name, lambda: [token, *arguments], key, writes)
 
     def end_transaction(self, name: bytes, arguments: Sequence[bytes], key: bytes, *, writes: bool) -> None:
         self.send_step(name, arguments, key, writes=writes or self._idempotency_key is not None)
@@ -64,31 +69,31 @@ class Attempt:
 
     def _begin_transaction(self, key: bytes, first_read: Sequence[bytes]) -> list[bytes | None]:
         options, retries = self._call.options, self._call.retries
-        command = [b"TXN.BEGIN", *encode_request_options(options), *encode_interactive_options(options)]
+        arguments = [*encode_request_options(options), *encode_interactive_options(options)]
         if self._idempotency_key is not None:
             key = self._idempotency_key
-            command += (b"IDEMPOTENCY", key)
+            arguments += (b"IDEMPOTENCY", key)
         if retries.retry_token:
-            command += (b"RETRY", retries.retry_token)
-        self._token, *values = self._send_command([*command, *retries.encode_timeout(), *first_read], key, False)
+            arguments += (b"RETRY", retries.retry_token)
+        self._token, *values = self._send_command(
+            b"TXN.BEGIN", lambda: [*arguments, *retries.encode_timeout(), *first_read], key, False
+        )
         retries.retry_token = retries.retry_token or self._token
         return list(values)
 
-    def _send_command(self, command: Sequence[bytes], key: bytes, writes: bool) -> Any:
+    def _send_command(self, name: bytes, create_arguments: Callable[[], list[bytes]], key: bytes, writes: bool) -> Any:
         self.check_open()
         try:
-            if self._lease is None:
-                server = self._call.choose_server(key)
-                self._lease = (server, server.acquire_connection())
-            server, connection = self._lease
-            return server.send_command(connection, command, self._call.retries.get_reply_timeout())
+            self._lease = self._lease or self._call.acquire_connection(key)
+            return self._call.send_command(*self._lease, [name, *create_arguments()])
         except ProbeKvError as error:
             # Every other error proves that the server has ended the transaction.
-            self._has_ended = error.code != ErrorCode.OUTCOME_UNKNOWN
+            self._has_ended = error.code != ErrorCode.OUTCOME_UNKNOWN and not error.is_local
             self.failure = error if writes else exclude_commit(error)
             raise self.failure from None
-        except BaseException:
-            self.failure = ProbeKvError(ErrorCode.ERR, f"{command[0].decode()} was interrupted")
+        except BaseException as error:
+            self.interruption = error
+            self.failure = ProbeKvError(ErrorCode.ERR, f"{name.decode()} was interrupted", is_local=True)
             raise
 
 
@@ -153,7 +158,8 @@ class Transaction(Operations):
 
     def decline(self, reason: str) -> NoReturn:
         """Validates the reads, writes nothing and raises CONDITION_FAILED. An idempotency record keeps the decline."""
-        self._attempt.end_transaction(b"TXN.DECLINE", [encode_data(reason)], b"", writes=False)
+        stored_reason = encode_data(reason)[:MAX_REASON_BYTES].decode(errors="ignore")
+        self._attempt.end_transaction(b"TXN.DECLINE", [stored_reason.encode()], b"", writes=False)
         self._attempt.failure = ProbeKvError(ErrorCode.CONDITION_FAILED, reason)
         raise self._attempt.failure
 
