@@ -262,7 +262,8 @@ final class FeedFetcher {
       return result;
     }
     FeedPosition end = previous.compareTo(shard.position) > 0 ? previous : shard.position;
-    return new FeedReply.Result(result.status(), new FeedReply.Page(List.of(), end, null));
+    return new FeedReply.Result(
+        result.status(), new FeedReply.Page(List.of(), end, null, /* hasDeferredEntry= */ true));
   }
 
   private void returnUnusedCredit(ShardStream shard) {

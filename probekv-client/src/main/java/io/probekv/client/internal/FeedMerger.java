@@ -251,7 +251,7 @@ final class FeedMerger implements FeedFetcher.Receiver {
     awaitedCount -= countIfAwaited(stream);
     stream.addPage(result.page());
     boolean hadDeferredEntry = stream.awaitsCursor;
-    stream.awaitsCursor = stream.isBehind && result.page().computeSizeBytes() == 0;
+    stream.awaitsCursor = result.page().hasDeferredEntry();
     awaitedCount += countIfAwaited(stream);
     if (status.endSlot() < Key.SLOT_COUNT && !streamsByFirstSlot.containsKey(status.endSlot())) {
       ShardStream child = new ShardStream(status.endSlot(), position);

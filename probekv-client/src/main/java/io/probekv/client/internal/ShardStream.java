@@ -23,9 +23,7 @@ final class ShardStream {
   /** Whether the shard had more than the last page held. */
   boolean isBehind;
 
-  /**
-   * Whether the shard may have deferred a large entry until the cursor reaches {@link #position}.
-   */
+  /** Whether the shard has deferred a large entry until the cursor reaches {@link #position}. */
   boolean awaitsCursor;
 
   /** Its credit beyond an equal share. */

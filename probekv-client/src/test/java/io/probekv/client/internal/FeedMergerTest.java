@@ -103,6 +103,15 @@ final class FeedMergerTest {
     assertThat(pollBatch(merger).join().listCommits()).hasSize(1);
   }
 
+  @Test
+  void shardWhoseFilterSelectedNothingIsReadOnAtOnce() {
+    startMerger(start);
+
+    answerRead(0, List.of(), START + 500_000);
+
+    assertThat(readsBySlot).containsKey(0);
+  }
+
   private void assertRefused(FeedCursor cursor, FailureReason reason) {
     assertThatThrownBy(() -> readCursor(cursor))
         .cause()
@@ -132,11 +141,15 @@ final class FeedMergerTest {
   }
 
   private FeedRequest.Read answerRead(int firstSlot, List<FeedEntry> entries) {
+    return answerRead(firstSlot, entries, RESOLVED);
+  }
+
+  private FeedRequest.Read answerRead(int firstSlot, List<FeedEntry> entries, long endTimestamp) {
     PendingRead pending = readsBySlot.remove(firstSlot);
     FeedStatus status =
         new FeedStatus(firstSlot + SECOND_SLOT, 1000, 0, 0, RESOLVED, 0)
             .withScope(clusterVersion, keyFilterId);
-    FeedReply.Page page = new FeedReply.Page(entries, FeedPosition.createAfter(RESOLVED), null);
+    FeedReply.Page page = new FeedReply.Page(entries, FeedPosition.createAfter(endTimestamp), null);
     pending.listener().onResult(new ClusterReply.Feed(new FeedReply.Result(status, page)), null);
     return pending.read();
   }

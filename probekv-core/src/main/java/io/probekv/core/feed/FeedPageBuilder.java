@@ -76,9 +76,8 @@ final class FeedPageBuilder {
   FeedReply.Page buildPage(List<ChunkBuffer.Slice> unstoredChunks) {
     unstoredChunks.forEach(this::addEntries);
     trimEntries();
-    if (read.defersLargeEntries() && pageBytes > read.maxBytes()) {
-      deferSoleEntry();
-    }
+    boolean isDeferred =
+        read.defersLargeEntries() && pageBytes > read.maxBytes() && tryDeferSoleEntry();
     byte[] bytes = new byte[entries.stream().mapToInt(EncodedEntry::length).sum()];
     int offset = 0;
     for (EncodedEntry entry : entries) {
@@ -86,18 +85,19 @@ final class FeedPageBuilder {
       offset += entry.length();
     }
     return read.acceptsEncodedEntries()
-        ? new FeedReply.Page(List.of(), end, bytes)
-        : new FeedReply.Page(EntryCursor.decodeEntries(bytes), end, null);
+        ? new FeedReply.Page(List.of(), end, bytes, isDeferred)
+        : new FeedReply.Page(EntryCursor.decodeEntries(bytes), end, null, isDeferred);
   }
 
   /** The consumer would have to keep the entry until every other shard has reached it. */
-  private void deferSoleEntry() {
+  private boolean tryDeferSoleEntry() {
     long previousTimestamp = entries.get(0).timestamp() - 1;
     if (previousTimestamp > read.deliveredTimestamp()) {
       FeedPosition previous = FeedPosition.createAfter(previousTimestamp);
       end = previous.compareTo(read.after()) > 0 ? previous : read.after();
       entries.clear();
     }
+    return entries.isEmpty();
   }
 
   /** Returns the timestamp of the last entry of {@code chunk}. */

@@ -38,11 +38,18 @@ public sealed interface FeedReply {
    * Every matching entry after the requested position and up to {@code end}, in order.
    *
    * @param encodedEntries replaces {@code entries}. Only a server that can stream sends it.
+   * @param hasDeferredEntry whether it ends before an entry, for {@link
+   *     FeedRequest.Read#defersLargeEntries}
    */
   record Page(
       List<FeedEntry> entries,
       FeedPosition end,
-      @Since(value = ClusterVersions.THIRD, ignorable = true) byte @Nullable [] encodedEntries) {
+      @Since(value = ClusterVersions.THIRD, ignorable = true) byte @Nullable [] encodedEntries,
+      @Since(value = ClusterVersions.FOURTH, ignorable = true) boolean hasDeferredEntry) {
+    public Page(List<FeedEntry> entries, FeedPosition end, byte @Nullable [] encodedEntries) {
+      this(entries, end, encodedEntries, false);
+    }
+
     public List<FeedEntry> listEntries() {
       return encodedEntries == null ? entries : EntryCursor.decodeEntries(encodedEntries);
     }
@@ -63,8 +70,8 @@ public sealed interface FeedReply {
         }
       }
       return encodedEntries == null
-          ? new Page(selected, end, null)
-          : new Page(List.of(), end, FeedEntry.encodeEntries(selected));
+          ? new Page(selected, end, null, hasDeferredEntry)
+          : new Page(List.of(), end, FeedEntry.encodeEntries(selected), hasDeferredEntry);
     }
 
     public long computeSizeBytes() {
