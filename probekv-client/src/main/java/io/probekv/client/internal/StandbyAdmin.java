@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operations of {@code probekv standby}. The servers do the work, so each can be interrupted
@@ -29,6 +30,7 @@ public final class StandbyAdmin {
 
   private static final long CATCH_UP_MARGIN_MICROS = 1_000_000;
   private static final long ADDRESS_TIMEOUT_MICROS = 12_000_000;
+  private static final long RECONNECT_MICROS = 2_000_000;
   private static final long UNFENCE_TIMEOUT_MICROS = 2_000_000;
 
   /** Whether a promotion may lose commits. */
@@ -72,7 +74,7 @@ public final class StandbyAdmin {
               if (isStandby && control != null && control.id() == mode.ownerId()) {
                 return control.plan() == null || control.settings().source().equals(source)
                     ? connectSource(control.id(), source)
-                    : replaceSource(control.id(), source);
+                    : replaceSource(control, source);
               }
               return (isStandby
                       ? claimCluster(newId)
@@ -96,20 +98,50 @@ public final class StandbyAdmin {
   }
 
   /** Proposes {@code source}, and withdraws it unless the servers reach the primary there. */
-  private CompletableFuture<StandbyStatus> replaceSource(long id, String source) {
-    long endMicros = shards.getTransport().getNowMicros() + ADDRESS_TIMEOUT_MICROS;
-    return configure(id, source, StandbyControl.Goal.FOLLOW)
+  private CompletableFuture<StandbyStatus> replaceSource(StandbyControl control, String source) {
+    return configure(control.id(), source, StandbyControl.Goal.FOLLOW)
         .thenCompose(
             state ->
-                awaitStatus(
-                    status ->
-                        source.equals(status.source())
-                            || shards.getTransport().getNowMicros() >= endMicros))
+                source.equals(StandbyStatus.of(state).source())
+                    ? verifyReplacedSource(control)
+                    : awaitStatus(status -> source.equals(status.source()), ADDRESS_TIMEOUT_MICROS)
+                        .thenCompose(
+                            status ->
+                                source.equals(status.source())
+                                    ? CompletableFuture.completedFuture(status)
+                                    : withdrawSource(control.id(), source, status.problems())));
+  }
+
+  /** Before cluster version 4 the servers use a new source at once, so only progress proves it. */
+  private CompletableFuture<StandbyStatus> verifyReplacedSource(StandbyControl previous) {
+    String source = previous.settings().source();
+    return awaitStatus(status -> false, RECONNECT_MICROS)
         .thenCompose(
-            status ->
-                source.equals(status.source())
-                    ? CompletableFuture.completedFuture(status)
-                    : withdrawSource(id, source, status.problems()));
+            first ->
+                awaitStatus(status -> hasAdvanced(first, status), ADDRESS_TIMEOUT_MICROS)
+                    .thenCompose(
+                        last ->
+                            hasAdvanced(first, last)
+                                ? CompletableFuture.completedFuture(last)
+                                : configure(previous.id(), source, StandbyControl.Goal.FOLLOW)
+                                    .thenApply(
+                                        state -> {
+                                          throw createSourceError(source, last.problems());
+                                        })));
+  }
+
+  private static boolean hasAdvanced(StandbyStatus first, StandbyStatus last) {
+    return last.copiedPercent() != first.copiedPercent()
+        || !Objects.equals(last.timestamp(), first.timestamp());
+  }
+
+  private static IllegalStateException createSourceError(
+      @Nullable String keptSource, List<String> problems) {
+    return new IllegalStateException(
+        "the standby keeps the source "
+            + keptSource
+            + ", because its primary did not answer at the new one: "
+            + String.join("; ", problems));
   }
 
   private CompletableFuture<StandbyStatus> withdrawSource(
@@ -121,11 +153,7 @@ public final class StandbyAdmin {
               if (source.equals(status.source())) {
                 return status;
               }
-              throw new IllegalStateException(
-                  "the standby keeps the source "
-                      + status.source()
-                      + ", because its primary did not answer at the new one: "
-                      + String.join("; ", problems));
+              throw createSourceError(status.source(), problems);
             });
   }
 
@@ -361,6 +389,14 @@ public final class StandbyAdmin {
   private CompletableFuture<StandbyStatus> awaitStatus(Predicate<StandbyStatus> isReached) {
     return awaitState(state -> isReached.test(StandbyStatus.of(state)))
         .thenApply(StandbyStatus::of);
+  }
+
+  /** Returns the last status, also after {@code timeoutMicros}. */
+  private CompletableFuture<StandbyStatus> awaitStatus(
+      Predicate<StandbyStatus> isReached, long timeoutMicros) {
+    long endMicros = shards.getTransport().getNowMicros() + timeoutMicros;
+    return awaitStatus(
+        status -> isReached.test(status) || shards.getTransport().getNowMicros() >= endMicros);
   }
 
   private CompletableFuture<ShardResult> awaitState(Predicate<ShardResult> isReached) {

@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when a promotion stops waiting for the primary. A slow link has no timeout. */
+/**
+ * Decides when a promotion stops waiting for the primary. A slow link has no timeout. The drivers
+ * of one server share it, so its timers continue when that server becomes the first shard's leader.
+ */
 final class PromotionMonitor {
   /** Exceeds a failover on the primary, and leaves time for a promotion within 10 s. */
   private static final long SILENCE_TIMEOUT_MICROS = 5_000_000;
@@ -17,8 +20,10 @@ final class PromotionMonitor {
   /** A longer interval between two samples is a pause of the standby, not of the primary. */
   private static final long MAX_STEP_MICROS = 250_000;
 
-  private final StandbyWorker driver;
-  private final SourceFence fence;
+  /** After this long without a sample, the timers say nothing about the primary. */
+  private static final long MAX_SAMPLE_AGE_MICROS = 2_000_000;
+
+  private long fenceOwnerId;
   private long sampledMicros;
   private long appliedTimestamp;
 
@@ -27,14 +32,21 @@ final class PromotionMonitor {
   private long silentMicros;
   private long failingMicros;
 
-  PromotionMonitor(StandbyWorker driver, SourceFence fence) {
-    this.driver = driver;
-    this.fence = fence;
-    sampledMicros = driver.transport.getNowMicros();
+  void resetTimers() {
+    idleMicros = 0;
+    silentMicros = 0;
+    failingMicros = 0;
   }
 
-  void recordSample(StandbyControl control) {
+  void recordSample(StandbyWorker driver) {
+    StandbyControl control = driver.getControl();
     long nowMicros = driver.transport.getNowMicros();
+    if (fenceOwnerId != control.getFenceOwnerId()
+        || nowMicros - sampledMicros > MAX_SAMPLE_AGE_MICROS) {
+      fenceOwnerId = control.getFenceOwnerId();
+      sampledMicros = nowMicros;
+      resetTimers();
+    }
     long stepMicros = Math.min(MAX_STEP_MICROS, nowMicros - sampledMicros);
     sampledMicros = nowMicros;
     List<StandbyRequest.Report> reports = driver.getReports();
@@ -50,8 +62,8 @@ final class PromotionMonitor {
   }
 
   /** Returns whether the operator has allowed a loss, and the primary cannot prevent it. */
-  boolean permitsLoss(StandbyControl control) {
-    return control.settings().goal() == StandbyControl.Goal.PROMOTE
+  boolean permitsLoss(StandbyWorker driver, SourceFence fence) {
+    return driver.getControl().settings().goal() == StandbyControl.Goal.PROMOTE
         && fence.findRefusal() == null
         && !driver.isBroken()
         && idleMicros >= SILENCE_TIMEOUT_MICROS
@@ -59,21 +71,24 @@ final class PromotionMonitor {
   }
 
   /** Returns why the promotion must be cancelled, or null. */
-  @Nullable String findFailure(StandbyControl control) {
+  @Nullable String findFailure(StandbyWorker driver, SourceFence fence) {
     if (fence.findRefusal() != null) {
       return fence.findRefusal();
     }
     if (driver.isBroken()) {
-      return listProblems();
+      return listProblems(driver);
     }
-    if (fence.isLossless() || permitsLoss(control)) {
+    if (fence.isLossless() || permitsLoss(driver, fence)) {
       return null;
     }
-    if (isSilent() && control.settings().goal() != StandbyControl.Goal.PROMOTE) {
-      return "the primary is unreachable: " + listProblems();
+    if (isSilent() && driver.getControl().settings().goal() != StandbyControl.Goal.PROMOTE) {
+      return "the primary is unreachable: " + listProblems(driver);
     }
     return hasFailedForLong()
-        ? "requests have failed for " + FAILURE_TIMEOUT_MICROS / 1_000_000 + " s: " + listProblems()
+        ? "requests have failed for "
+            + FAILURE_TIMEOUT_MICROS / 1_000_000
+            + " s: "
+            + listProblems(driver)
         : null;
   }
 
@@ -85,7 +100,7 @@ final class PromotionMonitor {
     return failingMicros >= FAILURE_TIMEOUT_MICROS;
   }
 
-  private String listProblems() {
+  private static String listProblems(StandbyWorker driver) {
     return StandbyWorker.truncateProblem(
         driver.getReports().stream()
             .map(StandbyRequest.Report::problem)

@@ -69,9 +69,13 @@ final class Puller extends StandbyWorker {
 
   /** A change of the key filter is not fatal, because no filtered page has been taken. */
   static RuntimeException explainScopeChange(ProbeKvException failure) {
-    return failure.getReason() == FailureReason.EPOCH_CHANGED
-        ? new StandbyBrokenException(
-            "the primary has accepted a loss, and may lack commits that the standby has")
+    if (failure.getReason() == FailureReason.EPOCH_CHANGED) {
+      return new StandbyBrokenException(
+          "the primary has accepted a loss, and may lack commits that the standby has");
+    }
+    return failure.getReason() == FailureReason.KEY_FILTER_CHANGED
+        ? new IllegalStateException(
+            "the standby's user on the primary has key patterns; it continues once they are removed")
         : failure;
   }
 

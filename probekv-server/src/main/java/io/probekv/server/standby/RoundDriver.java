@@ -34,12 +34,12 @@ final class RoundDriver extends StandbyWorker {
   private static final long SOURCE_TASK_INTERVAL_MICROS = 50_000;
   private static final long PROBE_INTERVAL_MICROS = 500_000;
 
+  private final PromotionMonitor promotionMonitor;
   private final SourceTasks sourceTasks = new SourceTasks(this);
 
   /** That of the last requested promotion. */
   private SourceFence fence;
 
-  private PromotionMonitor promotionMonitor;
   private @Nullable SourceTask reportedTask;
 
   /** Every shard has this version. */
@@ -53,11 +53,15 @@ final class RoundDriver extends StandbyWorker {
   private boolean hasFreshReports;
   private boolean hasStartedSourceTasks;
 
-  RoundDriver(ShardControl shards, SourceConnection source, WorkerAssignment assignment) {
+  RoundDriver(
+      ShardControl shards,
+      SourceConnection source,
+      WorkerAssignment assignment,
+      PromotionMonitor promotionMonitor) {
     super(shards, source, assignment);
     roundStartMicros = transport.getNowMicros();
     fence = new SourceFence(this, standbyId);
-    promotionMonitor = new PromotionMonitor(this, fence);
+    this.promotionMonitor = promotionMonitor;
   }
 
   @Override
@@ -81,7 +85,7 @@ final class RoundDriver extends StandbyWorker {
     if (!isReportedWorker()) {
       return probeShards(control);
     }
-    updateFence(control);
+    trackPromotion(control);
     // A cancellation must not wait for a shard of the standby, because the primary is fenced.
     StandbyControl cancelled = computeCancellation(control);
     if (cancelled != null) {
@@ -115,12 +119,16 @@ final class RoundDriver extends StandbyWorker {
             });
   }
 
-  private void updateFence(StandbyControl control) {
+  private void trackPromotion(StandbyControl control) {
     // Before cluster version 4, all promotions have the standby's id as the owner.
     boolean isUnused = control.settings().promotion() == null && !control.fencesSource();
     if (isUnused || fence.getOwnerId() != control.getFenceOwnerId()) {
       fence = new SourceFence(this, control.getFenceOwnerId());
-      promotionMonitor = new PromotionMonitor(this, fence);
+    }
+    if (control.fencesSource()) {
+      promotionMonitor.recordSample(this);
+    } else {
+      promotionMonitor.resetTimers();
     }
   }
 
@@ -130,7 +138,7 @@ final class RoundDriver extends StandbyWorker {
     }
     transport.schedule(SOURCE_TASK_INTERVAL_MICROS, this::runSourceTasks);
     StandbyControl control = getControl();
-    updateFence(control);
+    trackPromotion(control);
     if (control.isPromoted()) {
       leaveSource(control);
       return;
@@ -141,7 +149,6 @@ final class RoundDriver extends StandbyWorker {
       reportedTask = fence.getLifting();
       fence.liftFence();
     } else if (control.fencesSource()) {
-      promotionMonitor.recordSample(control);
       // A standby that cannot apply the last commits would stop the primary in vain.
       if (answeredVersion >= control.getPromotionNumber() && !isBroken()) {
         reportedTask = fence.getFencing();
@@ -172,7 +179,7 @@ final class RoundDriver extends StandbyWorker {
     }
     String failure =
         control.fencesSource() && !control.isPromoted()
-            ? promotionMonitor.findFailure(control)
+            ? promotionMonitor.findFailure(this, fence)
             : null;
     return failure == null ? null : control.cancelPromotion(failure);
   }
@@ -301,7 +308,7 @@ final class RoundDriver extends StandbyWorker {
 
   private boolean canPromote(StandbyControl control, boolean isLossless) {
     return control.settings().goal() == StandbyControl.Goal.PROMOTE_WITHOUT_FENCE
-        || (control.fencesSource() && (isLossless || promotionMonitor.permitsLoss(control)));
+        || (control.fencesSource() && (isLossless || promotionMonitor.permitsLoss(this, fence)));
   }
 
   private StandbyControl.Rounds openRoundIfDue(StandbyControl control) {

@@ -43,6 +43,7 @@ public final class StandbyAgent {
 
   // These are used on the loop of the local client.
   private final Map<WorkerAssignment, Runnable> stopTasksByAssignment = new LinkedHashMap<>();
+  private final PromotionMonitor promotionMonitor = new PromotionMonitor();
   private final SourceConnection pullerSource;
 
   /** On the pullers' connections, the replies to a fence would wait behind pages of the feed. */
@@ -144,7 +145,7 @@ public final class StandbyAgent {
     Supplier<StandbyWorker> createWorker =
         () ->
             assignment.isDriver()
-                ? new RoundDriver(shards, driverSource, assignment)
+                ? new RoundDriver(shards, driverSource, assignment, promotionMonitor)
                 : new Puller(shards, pullerSource, assignment, () -> pullerCount);
     if (assignment.isSpare()) {
       return new SpareWorker(shards, assignment, createWorker)::stop;

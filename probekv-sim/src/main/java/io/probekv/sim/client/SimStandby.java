@@ -49,6 +49,12 @@ public final class SimStandby {
         serverId, simulator.getNowMicros() + 1000 * durationMs, Math::max);
   }
 
+  /** Runs the simulation until no message is held back by {@link #interruptServerLink}. */
+  public void awaitServerLinks() {
+    long endMicros = outageEndMicrosByServer.values().stream().reduce(0L, Math::max);
+    simulator.runForMs(Math.max(0, endMicros - simulator.getNowMicros()) / 1000 + 100);
+  }
+
   /** Limits what the primary sends on each connection. 0 means no limit. */
   public void setBandwidth(long newBytesPerSecond) {
     bytesPerSecond = newBytesPerSecond;

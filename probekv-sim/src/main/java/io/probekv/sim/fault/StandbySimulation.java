@@ -180,6 +180,10 @@ public final class StandbySimulation {
       endFaults();
       awaitStatus("the standby lags", status -> status.lagMs() != null && status.lagMs() < 1000);
     }
+    if (primaryState.isLost()) {
+      // A delayed reply would be a sign of life.
+      link.awaitServerLinks();
+    }
     if (primaryState == PrimaryState.POWER_LOSS) {
       primary.getServers().forEach(SimServer::cutPower);
     } else if (primaryState == PrimaryState.CUT_OFF) {
@@ -222,7 +226,9 @@ public final class StandbySimulation {
     }
     simulator.runUntil("the promotion", TIMEOUT_MS, promotion::isDone);
     if (primaryState == PrimaryState.HEALTHY || primaryState.isLost()) {
-      assertThat(simulator.getNowMs() - startMs).as("promotion").isLessThan(MAX_PROMOTION_MS);
+      assertThat(simulator.getNowMs() - startMs)
+          .as("%s with a primary in state %s", mode, primaryState)
+          .isLessThan(MAX_PROMOTION_MS);
     }
     return promotion;
   }
