@@ -98,13 +98,7 @@ public final class StandbyCommand {
             : allowsLoss
                 ? StandbyAdmin.PromotionMode.ALLOW_LOSS
                 : StandbyAdmin.PromotionMode.LOSSLESS;
-    runOperation(
-        options,
-        admin ->
-            admin
-                .fetchStatus()
-                .thenAccept(this::warnOfEarlierPromotion)
-                .thenCompose(unused -> admin.promote(mode)));
+    runOperation(options, admin -> admin.promote(mode));
     try (ProbeKvClient client = options.connection.connectClient()) {
       warnOfPartialRestore(client);
     } catch (ProbeKvException e) {
@@ -140,15 +134,6 @@ public final class StandbyCommand {
       }
     }
     return 0;
-  }
-
-  private void warnOfEarlierPromotion(StandbyStatus status) {
-    if (status.state() == StandbyStatus.State.PROMOTED) {
-      spec.commandLine()
-          .getErr()
-          .println(
-              "The cluster was promoted earlier. This command does not contact the former primary: check it with 'standby status'.");
-    }
   }
 
   private void warnOfPartialRestore(ProbeKvClient client) {

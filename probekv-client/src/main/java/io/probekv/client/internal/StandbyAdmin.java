@@ -121,7 +121,7 @@ public final class StandbyAdmin {
                 awaitStatus(status -> hasAdvanced(first, status), ADDRESS_TIMEOUT_MICROS)
                     .thenCompose(
                         last ->
-                            hasAdvanced(first, last)
+                            hasAdvanced(first, last) || last.problems().isEmpty()
                                 ? CompletableFuture.completedFuture(last)
                                 : configure(previous.id(), source, StandbyControl.Goal.FOLLOW)
                                     .thenApply(
@@ -189,7 +189,9 @@ public final class StandbyAdmin {
                 awaitState(
                     state -> {
                       StandbyControl control = Objects.requireNonNull(state.standby());
-                      return control.isPromoted() || !control.isPromotionRequested();
+                      return control.isPromoted()
+                          ? !control.checksFence()
+                          : !control.isPromotionRequested();
                     }))
         .thenCompose(
             state ->
@@ -207,9 +209,6 @@ public final class StandbyAdmin {
     if (mode == PromotionMode.NO_FENCE) {
       return configure(control.id(), "", StandbyControl.Goal.PROMOTE_WITHOUT_FENCE);
     }
-    if (control.isPromoted()) {
-      return CompletableFuture.completedFuture(state);
-    }
     requireUnbroken(status, ", or promote this one with --no-fence and lose the later commits");
     return mode == PromotionMode.ALLOW_LOSS
         ? configure(control.id(), "", StandbyControl.Goal.PROMOTE)
@@ -218,11 +217,20 @@ public final class StandbyAdmin {
 
   private CompletableFuture<StandbyStatus> finishPromotion(ShardResult state, PromotionMode mode) {
     StandbyStatus status = StandbyStatus.of(state);
+    StandbyControl control = Objects.requireNonNull(state.standby());
+    StandbyControl.Promotion promotion = control.settings().promotion();
+    if (mode == PromotionMode.LOSSLESS
+        && promotion != null
+        && promotion.state() == StandbyControl.Promotion.State.RUNNING
+        && !promotion.failure().isEmpty()) {
+      throw new IllegalStateException(
+          "the cluster was promoted earlier and accepts writes, but " + promotion.failure());
+    }
     if (mode == PromotionMode.LOSSLESS && !status.lossless()) {
       throw new IllegalStateException(
           "the cluster has been promoted with --allow-loss or --no-fence, and may lack commits; see 'standby status'");
     }
-    return makeWritable(Objects.requireNonNull(state.standby())).thenApply(unused -> status);
+    return makeWritable(control).thenApply(unused -> status);
   }
 
   /** Also reaches a shard that an accepted loss has set back since the servers finished. */

@@ -45,7 +45,7 @@ public record StandbyControl(
     FOLLOW,
     /** Fence the primary and apply its last commits if that is possible, and accept writes. */
     PROMOTE,
-    /** Accept writes, and leave the primary as it is. */
+    /** Accept writes, and leave the primary as it is from now on. */
     PROMOTE_WITHOUT_FENCE
   }
 
@@ -79,7 +79,7 @@ public record StandbyControl(
    * One attempt to fence the primary and take over.
    *
    * @param number the version of the control that started it
-   * @param failure why it was cancelled, or empty
+   * @param failure why it was cancelled or its last check failed, or empty
    */
   public record Promotion(long number, State state, String failure) {
     /** A promotion that succeeds stays {@link #RUNNING}. */
@@ -87,7 +87,9 @@ public record StandbyControl(
       RUNNING,
       /** The primary may still have its fence. */
       CANCELLING,
-      CANCELLED
+      CANCELLED,
+      /** It has succeeded, and a repeated command waits for a new check of its fence. */
+      CHECKING
     }
   }
 
@@ -207,6 +209,10 @@ public record StandbyControl(
     return hasPromotionState(Promotion.State.CANCELLING);
   }
 
+  public boolean checksFence() {
+    return hasPromotionState(Promotion.State.CHECKING);
+  }
+
   private boolean hasPromotionState(Promotion.State state) {
     return settings.promotion() != null && settings.promotion().state() == state;
   }
@@ -246,6 +252,29 @@ public record StandbyControl(
             settings.goal(),
             settings.proposedSource(),
             new Promotion(cancelled.number(), Promotion.State.CANCELLED, cancelled.failure())));
+  }
+
+  /** Returns the next version of a promoted control. It never sets the fence again. */
+  public StandbyControl startFenceCheck() {
+    return replaceFenceCheck(Promotion.State.CHECKING, "", progress.withPhase(Phase.PROMOTED));
+  }
+
+  /** Returns the next version of a control that {@link #checksFence}. */
+  public StandbyControl finishFenceCheck(String failure, boolean wasUnfenced) {
+    return replaceFenceCheck(
+        Promotion.State.RUNNING, failure, wasUnfenced ? progress.withoutFence() : progress);
+  }
+
+  private StandbyControl replaceFenceCheck(
+      Promotion.State state, String failure, Progress newProgress) {
+    Promotion promotion = new Promotion(getPromotionNumber(), state, failure);
+    return new StandbyControl(
+        id,
+        version + 1,
+        settings.withGoal(Goal.PROMOTE_WITHOUT_FENCE, promotion),
+        plan,
+        newProgress,
+        rounds);
   }
 
   private StandbyControl replacePromotion(Goal goal, @Nullable Promotion promotion) {

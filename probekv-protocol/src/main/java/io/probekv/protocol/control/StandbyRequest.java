@@ -28,7 +28,8 @@ public sealed interface StandbyRequest extends ShardRequest {
 
   /**
    * To the first shard: starts a promotion that loses no commit, and is otherwise cancelled. A
-   * running promotion continues, and no longer allows a loss.
+   * running promotion continues, and no longer allows a loss. After a promotion without a loss, it
+   * starts a check of the fence.
    */
   @Tag(20)
   @Since(ClusterVersions.FOURTH)

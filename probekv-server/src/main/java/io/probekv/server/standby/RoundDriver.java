@@ -52,6 +52,7 @@ final class RoundDriver extends StandbyWorker {
   private long roundStartMicros;
   private boolean hasFreshReports;
   private boolean hasStartedSourceTasks;
+  private boolean isCheckingFence;
 
   RoundDriver(
       ShardControl shards,
@@ -87,9 +88,9 @@ final class RoundDriver extends StandbyWorker {
     }
     trackPromotion(control);
     // A cancellation must not wait for a shard of the standby, because the primary is fenced.
-    StandbyControl cancelled = computeCancellation(control);
-    if (cancelled != null) {
-      return sendToFirst(new StandbyRequest.Sync(cancelled));
+    StandbyControl outcome = computeFenceOutcome(control);
+    if (outcome != null) {
+      return sendToFirst(new StandbyRequest.Sync(outcome));
     }
     if (control.version() > syncedVersion) {
       return broadcastControl(control);
@@ -122,10 +123,13 @@ final class RoundDriver extends StandbyWorker {
   private void trackPromotion(StandbyControl control) {
     // Before cluster version 4, all promotions have the standby's id as the owner.
     boolean isUnused = control.settings().promotion() == null && !control.fencesSource();
-    if (isUnused || fence.getOwnerId() != control.getFenceOwnerId()) {
+    // A repeated command needs a check that starts after it.
+    boolean startsCheck = control.checksFence() && !isCheckingFence;
+    isCheckingFence = control.checksFence();
+    if (isUnused || startsCheck || fence.getOwnerId() != control.getFenceOwnerId()) {
       fence = new SourceFence(this, control.getFenceOwnerId());
     }
-    if (control.fencesSource()) {
+    if (control.fencesSource() || control.checksFence()) {
       promotionMonitor.recordSample(this);
     } else {
       promotionMonitor.resetTimers();
@@ -160,22 +164,31 @@ final class RoundDriver extends StandbyWorker {
   /** A primary that was unreachable at the promotion is fenced as soon as it returns. */
   private void leaveSource(StandbyControl control) {
     reportedTask = null;
-    if (control.fencesSource()
-        && control.progress().fenceTimestamp() == 0
-        && fence.findRefusal() == null) {
+    if (control.checksFence()
+        || (control.fencesSource()
+            && control.progress().fenceTimestamp() == 0
+            && fence.findRefusal() == null)) {
       reportedTask = fence.getFencing();
       fence.enforceFence(control);
     } else if (control.liftsFence() && !fence.getLifting().hasEnded()) {
       fence.liftFence();
     } else {
-      sourceTasks.releaseSource();
+      sourceTasks.releaseSource(control);
     }
   }
 
-  /** Returns null unless a promotion has failed, or its fence has been lifted since. */
-  private @Nullable StandbyControl computeCancellation(StandbyControl control) {
+  /**
+   * Returns null unless a promotion has failed, or the lifting or a check of its fence has ended.
+   */
+  private @Nullable StandbyControl computeFenceOutcome(StandbyControl control) {
     if (control.liftsFence() && fence.getLifting().hasSucceeded()) {
       return control.withLiftedFence();
+    }
+    if (control.checksFence()) {
+      String failure = fence.isLossless() ? "" : promotionMonitor.findFailure(this, fence);
+      return failure == null
+          ? null
+          : control.finishFenceCheck(failure, fence.findRefusal() != null);
     }
     String failure =
         control.fencesSource() && !control.isPromoted()
@@ -296,7 +309,9 @@ final class RoundDriver extends StandbyWorker {
       StandbyControl.Progress progress) {
     StandbyControl.Phase phase = control.getPhase();
     if (control.isPromoted()) {
-      return sourceTasks.hasReleasedSource() ? StandbyControl.Phase.DETACHED : phase;
+      return sourceTasks.hasReleasedSource() && !control.checksFence()
+          ? StandbyControl.Phase.DETACHED
+          : phase;
     }
     if (plan == null) {
       return phase;

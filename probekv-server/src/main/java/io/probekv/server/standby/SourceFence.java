@@ -70,6 +70,11 @@ final class SourceFence {
 
   /** Sets the fence, and afterwards checks that it holds. */
   void enforceFence(StandbyControl control) {
+    // Another driver may have cancelled this promotion and later ones, and would not lift the
+    // fence.
+    if (refusal != null || !worker.hasCurrentControl()) {
+      return;
+    }
     if (control.hasAllCommits() && !hasAllCommits) {
       hasAllCommits = true;
       fencing.skipInterval();
@@ -130,7 +135,7 @@ final class SourceFence {
     for (ShardResult result : results) {
       WriteMode mode = result.mode();
       boolean isFenced = mode.kind() == WriteMode.Kind.FENCED;
-      if (isFenced && (mode.ownerId() == ownerId || isPromoted)) {
+      if (isFenced && (mode.ownerId() == ownerId || (isPromoted && !isCheck))) {
         continue;
       }
       if (isCheck || !mode.isRestricted()) {

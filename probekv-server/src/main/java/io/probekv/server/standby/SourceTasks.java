@@ -118,8 +118,15 @@ final class SourceTasks {
     checkProposedSource(control.settings().proposedSource());
   }
 
-  void releaseSource() {
+  /** A fenced primary keeps the lost commits until the lease expires, and gets no others. */
+  void releaseSource(StandbyControl control) {
     reportedTask = null;
+    if (control.fencesSource()
+        && control.progress().fenceTimestamp() != 0
+        && !control.hasAllCommits()) {
+      leaseRelease.startUnlessDone(this::deleteSnapshot, isDeleted -> {});
+      return;
+    }
     leaseRelease.startUnlessDone(
         client ->
             deleteSnapshot(client)

@@ -27,6 +27,7 @@ abstract class StandbyWorker {
 
   private static final Logger LOG = LoggerFactory.getLogger(StandbyWorker.class);
   private static final long REPORT_INTERVAL_MICROS = 500_000;
+  private static final long MAX_CONTROL_AGE_MICROS = 2_000_000;
   private static final long RETRY_DELAY_MICROS = 500_000;
   private static final long LOG_INTERVAL_MICROS = 60_000_000;
   private static final int MAX_PROBLEM_LENGTH = 1000;
@@ -108,15 +109,21 @@ abstract class StandbyWorker {
     return isStopped || transport.isClosed();
   }
 
-  /** Any thread may call it. It is 0 until the first copy is complete. */
+  /** Any thread may call it. It is 0 while the first copy can make progress. */
   final long computeLagMicros() {
-    return answer == null || getControl().isCopying()
+    return answer == null || (getControl().isCopying() && !isBroken())
         ? 0
         : getControl().computeLagMicros(estimateClusterTime());
   }
 
   final StandbyControl getControl() {
     return Objects.requireNonNull(answer).control();
+  }
+
+  /** Returns false if the first shard has not answered lately. */
+  final boolean hasCurrentControl() {
+    return answer != null
+        && transport.getNowMicros() - answer.receivedMicros() < MAX_CONTROL_AGE_MICROS;
   }
 
   final List<StandbyRequest.Report> getReports() {

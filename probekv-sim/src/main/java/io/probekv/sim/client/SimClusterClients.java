@@ -2,6 +2,7 @@ package io.probekv.sim.client;
 
 import io.probekv.client.ClientInternals;
 import io.probekv.client.ProbeKvClient;
+import io.probekv.core.auth.KeyPatterns;
 import io.probekv.core.txn.lifecycle.ReplySink;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
@@ -12,6 +13,7 @@ import io.probekv.sim.cluster.SimConnection;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Creates production clients of a {@link SimCluster}. Partitions do not affect their links. */
 public final class SimClusterClients {
@@ -19,6 +21,7 @@ public final class SimClusterClients {
   private final SimLoop clientLoop;
   private final LongSupplier computeExtraDelayMicros;
   private LongSupplier getBytesPerSecond = () -> 0;
+  private Supplier<KeyPatterns> getKeyPatterns = () -> KeyPatterns.ALL;
   private int unreachableServerId;
   private long requestCount;
 
@@ -49,6 +52,11 @@ public final class SimClusterClients {
   /** Limits the replies on each connection to {@code getRate} bytes a second, unless that is 0. */
   public void limitBandwidth(LongSupplier getRate) {
     getBytesPerSecond = getRate;
+  }
+
+  /** Filters the replies to each request with the key patterns at the time of its sending. */
+  public void filterReplies(Supplier<KeyPatterns> getPatterns) {
+    getKeyPatterns = getPatterns;
   }
 
   /** Returns how many requests all clients have sent. */
@@ -89,7 +97,7 @@ public final class SimClusterClients {
                   connection.isOpen() ? () -> replies.sendReply(requestId, reply) : onReset;
               runAfterDelay(() -> clientLoop.submitTask(() -> replyQueue.addReply(reply, task)));
             };
-        runAfterDelay(() -> connection.sendRequest(request, onReply));
+        runAfterDelay(() -> sendFiltered(connection, request, onReply));
       }
 
       @Override
@@ -97,6 +105,15 @@ public final class SimClusterClients {
         runAfterDelay(connection::close);
       }
     };
+  }
+
+  private void sendFiltered(SimConnection connection, Request request, Consumer<Reply> onReply) {
+    KeyPatterns patterns = getKeyPatterns.get();
+    if (patterns.isLimited()) {
+      new FilteredCall(connection, patterns, clientLoop.getRandom(), onReply).sendRequest(request);
+    } else {
+      connection.sendRequest(request, onReply);
+    }
   }
 
   private void runAfterDelay(Runnable task) {

@@ -1,6 +1,7 @@
 package io.probekv.sim.client;
 
 import io.probekv.client.ProbeKvClient;
+import io.probekv.core.auth.KeyPatterns;
 import io.probekv.core.node.Node;
 import io.probekv.server.standby.StandbyAgent;
 import io.probekv.sim.SimLoop;
@@ -29,6 +30,7 @@ public final class SimStandby {
   private final Map<Integer, Long> outageEndMicrosByServer = new HashMap<>();
   private long outageEndMicros;
   private long bytesPerSecond;
+  private KeyPatterns keyPatterns = KeyPatterns.ALL;
 
   /** The clusters must share their simulator. Their link has a round trip of 50 ms. */
   public SimStandby(SimCluster primary, SimCluster standby) {
@@ -60,6 +62,11 @@ public final class SimStandby {
     bytesPerSecond = newBytesPerSecond;
   }
 
+  /** Gives the standby's user on the primary these key patterns. */
+  public void setKeyPatterns(KeyPatterns patterns) {
+    keyPatterns = patterns;
+  }
+
   private boolean isReachable(String address) {
     return !address.equals(UNREACHABLE_ADDRESS)
         && primary.getServers().stream()
@@ -80,6 +87,7 @@ public final class SimStandby {
     SimClusterClients sourceClients =
         new SimClusterClients(
             primary, process.getLoop(0), () -> computeDelayMicros(server.getId()));
+    sourceClients.filterReplies(() -> keyPatterns);
     sourceClients.limitBandwidth(() -> bytesPerSecond);
     ProbeKvClient localClient =
         new SimClusterClients(standby, process.getLoop(0), () -> 0).createClient(server.getMap());

@@ -3,6 +3,8 @@ package io.probekv.sim.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.probekv.client.feed.FeedOptions;
+import io.probekv.client.feed.Subscription;
 import io.probekv.client.internal.StandbyAdmin;
 import io.probekv.client.internal.StandbyAdmin.PromotionMode;
 import io.probekv.client.internal.StandbyStatus;
@@ -11,7 +13,9 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.control.WriteMode;
 import io.probekv.sim.cluster.LossOperator;
 import io.probekv.sim.cluster.SimServer;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +105,26 @@ final class StandbyPromotionTest extends StandbyFixture {
   }
 
   @Test
+  void repeatedPromotionSucceedsOnlyWhileThePrimaryIsFenced() {
+    clients.awaitResult(admin.promote(PromotionMode.LOSSLESS));
+    simulator.runForMs(3000);
+    link.interruptLink(15_000);
+    assertThatThrownBy(() -> clients.awaitResult(admin.promote(PromotionMode.LOSSLESS)))
+        .hasMessageContaining("the primary is unreachable");
+    simulator.runForMs(15_000);
+    assertThat(clients.awaitResult(admin.promote(PromotionMode.LOSSLESS)).lossless()).isTrue();
+    clients.awaitResult(new StandbyAdmin(primaryClient, status -> {}).unfence());
+
+    assertThatThrownBy(() -> clients.awaitResult(admin.promote(PromotionMode.LOSSLESS)))
+        .hasMessageContaining("the primary was unfenced");
+
+    simulator.runForMs(3000);
+    assertThat(fetchStatus().lossless()).isFalse();
+    commitWrite(primaryClient, INCREMENT);
+    commitWrite(standbyClient, INCREMENT);
+  }
+
+  @Test
   void fenceOfAnotherStandbyCancelsThePromotionAndStays() {
     setPrimaryMode(WriteMode.Kind.FENCED);
 
@@ -136,6 +160,22 @@ final class StandbyPromotionTest extends StandbyFixture {
     primary.getServers().forEach(SimServer::start);
     simulator.runForMs(15_000);
     assertThatThrownBy(() -> commitWrite(primaryClient, INCREMENT)).hasMessageContaining("fenced");
+  }
+
+  @Test
+  void fencedPrimaryKeepsTheLostCommitsBeyondItsRetention() {
+    clients.awaitResult(
+        primaryClient.getFeedAdmin().setRetentionAsync(Duration.ofSeconds(1), false));
+    link.interruptLink(20_000);
+    simulator.runForMs(500);
+    commitWrite(primaryClient, INCREMENT);
+    StandbyStatus status = clients.awaitResult(admin.promote(PromotionMode.ALLOW_LOSS));
+    simulator.runForMs(300_000);
+
+    FeedOptions options = FeedOptions.DEFAULT.withCursor(Objects.requireNonNull(status.cursor()));
+    Subscription feed = clients.awaitResult(primaryClient.subscribeAsync(options));
+
+    assertThat(clients.awaitResult(feed.pollAsync(Duration.ofSeconds(5))).listCommits()).hasSize(1);
   }
 
   @ParameterizedTest

@@ -12,6 +12,7 @@ import io.probekv.client.internal.ShardControl;
 import io.probekv.client.internal.StandbyAdmin;
 import io.probekv.client.internal.StandbyAdmin.PromotionMode;
 import io.probekv.client.internal.StandbyStatus;
+import io.probekv.core.auth.KeyPatterns;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteList;
@@ -30,6 +31,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a standby starts and follows. */
 final class StandbyTest extends StandbyFixture {
@@ -302,6 +305,33 @@ final class StandbyTest extends StandbyFixture {
         .isTrue();
     simulator.runForMs(3000);
     commitWrite(primaryClient, new Write.Delete(COUNTER));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbyWaitsWhileItsUserHasKeyPatterns(boolean isCopying) {
+    Key hiddenKey = Key.of("hidden");
+    List<Write> payment =
+        List.of(
+            new Write.Add(COUNTER, 1, Write.NO_FLOOR), new Write.Add(hiddenKey, 1, Write.NO_FLOOR));
+    if (isCopying) {
+      clients.awaitResult(primaryClient.writeAsync(payment));
+      clients.awaitResult(admin.start("primary:7400", 1));
+      link.setKeyPatterns(KeyPatterns.parseList("count*"));
+    } else {
+      startStandby();
+      link.setKeyPatterns(KeyPatterns.parseList("count*"));
+      simulator.runForMs(2000);
+      clients.awaitResult(primaryClient.writeAsync(payment));
+    }
+    simulator.runForMs(20_000);
+    assertThat(fetchStatus().problems()).anyMatch(problem -> problem.contains("key patterns"));
+
+    link.setKeyPatterns(KeyPatterns.ALL);
+    clients.awaitResult(admin.awaitCatchUp());
+
+    assertThat(readText(standbyClient, COUNTER)).isEqualTo("1");
+    assertThat(readText(standbyClient, hiddenKey)).isEqualTo("1");
   }
 
   @Test

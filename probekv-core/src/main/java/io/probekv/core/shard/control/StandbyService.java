@@ -123,7 +123,9 @@ final class StandbyService {
     }
     StandbyControl.Settings settings = current.settings();
     if (fences && current.isPromoted()) {
-      return current.withSettings(settings);
+      return goal == StandbyControl.Goal.FOLLOW && current.hasAllCommits()
+          ? current.startFenceCheck()
+          : current.withSettings(settings);
     }
     return fences && (goal == StandbyControl.Goal.FOLLOW || hasFourthVersion())
         ? current.startPromotion(goal)
