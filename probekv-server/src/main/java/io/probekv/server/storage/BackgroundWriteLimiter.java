@@ -121,6 +121,11 @@ final class BackgroundWriteLimiter {
         trashBytes >= maxTrashBytes ? 0 : (long) (share * deletionRate));
   }
 
+  /** Returns the urgency at which merges may write {@code inputFactor} times the input. */
+  static double computeUrgency(double inputFactor) {
+    return Math.max(0, (inputFactor / INPUT_FACTOR - 1) / (URGENT_FACTOR - 1));
+  }
+
   private static double computeLimit(double inputRate, double urgency) {
     return Math.max(MIN_BYTES_PER_SECOND, INPUT_FACTOR * inputRate)
         * (1 + urgency * (URGENT_FACTOR - 1));

@@ -5,6 +5,7 @@ import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreWriter;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.WriteBatch;
 
@@ -20,11 +21,17 @@ final class BatchWriter {
   private final WriteBuffer buffer;
   private final int bufferBytes;
   private final KeyFilter.Adder filterAdder;
+
+  // A few deletions of large values must not be lost among many puts.
+  private final ReplacedSizeSampler putSampler;
+  private final ReplacedSizeSampler deletionSampler;
+
   private final WriteBatchEncoder encoder;
   private final Consumer<KeyRange> onRangeDeleted;
   private @Nullable BatchBuilder builder;
   private @Nullable BufferedBatch builtBatch;
   private long deletedBytes;
+  private long tombstoneBytes;
 
   /** {@code onRangeDeleted} receives the ranges to reclaim of a batch that bypasses the buffer. */
   BatchWriter(
@@ -38,6 +45,10 @@ final class BatchWriter {
     this.bufferBytes = bufferBytes;
     this.onRangeDeleted = onRangeDeleted;
     filterAdder = filter.new Adder();
+    Function<byte[], byte @Nullable []> readValue =
+        key -> filter.mayContain(key, 0, key.length) ? buffer.get(key) : null;
+    putSampler = new ReplacedSizeSampler(readValue);
+    deletionSampler = new ReplacedSizeSampler(readValue);
     encoder = database.createEncoder(() -> buffer.removeBatches(0));
   }
 
@@ -87,10 +98,15 @@ final class BatchWriter {
     return deletedBytes > 0;
   }
 
-  /** Returns and resets the estimated size of the values that puts and ranges have removed. */
+  /** Returns and resets the estimated size of the entries that writes have replaced. */
   long takeGarbageBytes() {
-    long byteCount = deletedBytes + filterAdder.takeOverwrittenBytes();
+    long byteCount =
+        deletedBytes
+            + tombstoneBytes
+            + putSampler.takeReplacedBytes()
+            + deletionSampler.takeReplacedBytes();
     deletedBytes = 0;
+    tombstoneBytes = 0;
     return byteCount;
   }
 
@@ -115,7 +131,7 @@ final class BatchWriter {
     public void put(
         byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
       if (key[keyOffset] != StoreKeys.METADATA_PREFIX) {
-        filterAdder.addKey(key, keyOffset, keyLength, valueLength);
+        recordPut(key, keyOffset, keyLength);
         dataBytes += keyLength + valueLength;
       }
       writtenBytes += keyLength + valueLength;
@@ -125,14 +141,23 @@ final class BatchWriter {
     @Override
     public void putSeparately(byte[] key, byte[] value) {
       if (key[0] != StoreKeys.METADATA_PREFIX) {
-        filterAdder.addKey(key, 0, key.length, value.length);
+        recordPut(key, 0, key.length);
       }
       writtenBytes += key.length + value.length;
       target.putSeparately(key, value);
     }
 
+    private void recordPut(byte[] key, int offset, int length) {
+      putSampler.recordWrite(key, offset, length);
+      filterAdder.addKey(key, offset, length);
+    }
+
     @Override
     public void delete(byte[] key) {
+      if (key[0] != StoreKeys.METADATA_PREFIX) {
+        deletionSampler.recordWrite(key, 0, key.length);
+        tombstoneBytes += RocksFileSet.KEY_TRAILER_BYTES + key.length;
+      }
       writtenBytes += key.length;
       target.delete(key);
     }

@@ -23,6 +23,7 @@ final class BlobCollector implements AutoCloseable {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
 
   private final RocksDatabase database;
+  private final DiskSpace diskSpace;
   private final StorageThread thread;
   private final CompactRangeOptions compaction =
       new CompactRangeOptions()
@@ -32,7 +33,8 @@ final class BlobCollector implements AutoCloseable {
   private boolean hasSteadyOptions;
   private long nextCheckNanos;
 
-  BlobCollector(RocksDatabase database, Consumer<Throwable> onFailure) {
+  BlobCollector(RocksDatabase database, DiskSpace diskSpace, Consumer<Throwable> onFailure) {
+    this.diskSpace = diskSpace;
     this.database = database;
     thread = new StorageThread("store-blobs", onFailure);
     thread.start(this::runCycle);
@@ -60,7 +62,8 @@ final class BlobCollector implements AutoCloseable {
     }
     long garbageBytes = database.readProperty("rocksdb.live-blob-file-garbage-size");
     long totalBytes = database.readProperty("rocksdb.live-blob-file-size");
-    if (garbageBytes >= Math.max(MIN_GARBAGE_BYTES, totalBytes / 2)) {
+    if (garbageBytes >= Math.max(MIN_GARBAGE_BYTES, totalBytes / 2)
+        && totalBytes - garbageBytes <= diskSpace.getFreeBytes() / 2) {
       hasSteadyOptions = false;
       // A lone file is in no fraction below 1.
       if (setOptions(garbageBytes >= totalBytes * 0.75 ? 1 : COLLECTED_FRACTION)) {

@@ -1,21 +1,25 @@
 package io.probekv.server.storage;
 
 import io.probekv.core.storage.KeyRange;
+import io.probekv.server.storage.FileDivider.RangeDeletion;
+import java.io.File;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs the compactions of users' keys, in place of RocksDB's own scheduler. It merges runs of
  * similar size to bound their number, and all runs to free the space of deleted and overwritten
- * values. Thread-safe. See journal/decisions/sorted-runs.md.
+ * values. Thread-safe. See journal/decisions/sorted-runs.md and bounded-merges.md.
  */
 final class Compactor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Compactor.class);
@@ -33,6 +37,8 @@ final class Compactor implements AutoCloseable {
 
   /** With few writes, rewriting costs little, and fewer runs make reads faster. */
   private static final double IDLE_GROWTH_FACTOR = 3;
+
+  private static final double IDLE_GARBAGE_FRACTION = 0.2;
 
   private static final double URGENT_GROWTH_FACTOR = 1.5;
 
@@ -55,37 +61,75 @@ final class Compactor implements AutoCloseable {
   private static final Duration EXPIRY_DURATION = Duration.ofMinutes(5);
 
   private static final long MIN_GARBAGE_BYTES = 256 << 10;
+
+  /** Even on a full disk, a merge of all runs waits for this fraction of garbage. */
+  private static final double MIN_MERGED_GARBAGE_FRACTION = 0.01;
+
   private static final Duration MIN_FULL_MERGE_INTERVAL = Duration.ofSeconds(10);
+
+  private static final double MAX_SPACE_URGENCY = 4;
 
   /** The delay doubles, because a failed compaction can fill the disk for a moment. */
   private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(5);
 
   private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(5);
 
-  /** The deletion of {@code range} is in the table files, at or before {@code sequence}. */
-  private record Reclaim(KeyRange range, long sequence, Runnable onReclaimed) {}
+  /** The reasons for a merge, from the least to the most pressing when space is short. */
+  private enum Purpose {
+    TIER,
+    GARBAGE,
+    RECLAIM
+  }
 
-  /** A merge, the part of its input that it is expected to keep, and what follows its last step. */
-  private record Job(RunMerge merge, double liveFraction, Runnable onComplete) {}
+  /** The deletion of {@code range} is in the table files, at or before {@code maxSequence}. */
+  private record Reclaim(
+      KeyRange range, @Nullable RangeDeletion deletion, long maxSequence, Runnable onReclaimed) {}
+
+  private static final class Job {
+    final Purpose purpose;
+    final BoundedMerge steps;
+
+    /** Runs only if the job has merged all its input. */
+    final Runnable onComplete;
+
+    long runningStepBytes;
+    long droppedBytes;
+    boolean isCancelled;
+
+    Job(Purpose purpose, BoundedMerge steps, Runnable onComplete) {
+      this.purpose = purpose;
+      this.steps = steps;
+      this.onComplete = onComplete;
+    }
+  }
+
+  /** When the next merge with one purpose may start. */
+  private static final class Backoff {
+    Duration delay = MIN_RETRY_DELAY;
+    long endNanos = System.nanoTime();
+  }
 
   private final RocksDatabase database;
   private final DiskSpace diskSpace;
   private final StorageThread thread;
   private final CompactionThreads workers;
-  private final AtomicLong reportedGarbageBytes = new AtomicLong();
+  private final GarbageLedger garbage = new GarbageLedger();
   private final List<Job> jobs = new ArrayList<>();
   private final ArrayDeque<Reclaim> reclaims = new ArrayDeque<>();
+  private final Map<Purpose, Backoff> backoffs = new EnumMap<>(Purpose.class);
   private volatile int maxLevel = RocksOptions.MAX_COMPATIBLE_LEVEL;
   private volatile long expiryEndNanos = System.nanoTime();
   private volatile int runCount;
   private volatile long pendingBytes;
   private volatile boolean isOverloaded;
-  private long removedGarbageBytes;
+
+  /** Measuring the garbage reads the whole store, for which a full disk does not wait. */
+  private boolean isGarbageUnknown = true;
+
+  private double spaceUrgency;
   private double growthFactor = drawGrowthFactor();
   private int untieredRunLimit = drawUntieredRunLimit();
   private double garbageFraction = drawGarbageFraction();
-  private Duration retryDelay = MIN_RETRY_DELAY;
-  private long nextMergeNanos = System.nanoTime();
   private long nextFullMergeNanos = System.nanoTime();
 
   Compactor(RocksDatabase database, DiskSpace diskSpace, Consumer<Throwable> onFailure) {
@@ -104,7 +148,19 @@ final class Compactor implements AutoCloseable {
 
   /** Reports that about {@code byteCount} in the table files are no longer needed. */
   void addGarbage(long byteCount) {
-    reportedGarbageBytes.addAndGet(byteCount);
+    long sequence = database.getLatestSequence();
+    thread.execute(() -> garbage.addGarbage(byteCount, sequence));
+  }
+
+  /** Reports how many bytes of the table files were no longer needed at the start. */
+  void addInitialGarbage(long byteCount) {
+    thread.execute(
+        () -> {
+          if (isGarbageUnknown) {
+            isGarbageUnknown = false;
+            garbage.addInitialGarbage(byteCount);
+          }
+        });
   }
 
   /** Reports that a range of users' keys, such as an expiry partition, has been deleted. */
@@ -112,13 +168,18 @@ final class Compactor implements AutoCloseable {
     expiryEndNanos = System.nanoTime() + EXPIRY_DURATION.toNanos();
   }
 
-  /** Frees the space of {@code range}, whose deletion is durable, once no view needs it. */
-  void reclaimRange(KeyRange range, Runnable onReclaimed) {
-    Reclaim reclaim = new Reclaim(range, database.getLatestSequence(), onReclaimed);
+  /**
+   * Frees the space of {@code range}, whose deletion is durable, once no view needs it.
+   *
+   * @param sequence that of the deletion, or 0 if it is unknown
+   */
+  void reclaimRange(KeyRange range, long sequence, Runnable onReclaimed) {
+    RangeDeletion deletion = sequence == 0 ? null : new RangeDeletion(range, sequence);
+    Reclaim reclaim = new Reclaim(range, deletion, database.getLatestSequence(), onReclaimed);
     thread.execute(() -> reclaims.add(reclaim));
   }
 
-  /** Returns whether writes must wait, so that the number of runs stays bounded. */
+  /** Returns whether writes must wait, so that the runs stay few and merges keep some space. */
   boolean isOverloaded() {
     return isOverloaded;
   }
@@ -142,136 +203,165 @@ final class Compactor implements AutoCloseable {
 
   private boolean runCycle() {
     MergePlanner planner = createPlanner();
-    List<SortedRun> runs = planner.runs();
     runCount =
-        (int) runs.stream().filter(run -> run.getSizeBytes() >= MIN_COUNTED_RUN_BYTES).count();
+        (int)
+            planner.runs().stream()
+                .filter(run -> run.getSizeBytes() >= MIN_COUNTED_RUN_BYTES)
+                .count();
     double urgency =
         Math.max(
             0, (runCount - EXPECTED_RUN_COUNT) / (double) (URGENT_RUN_COUNT - EXPECTED_RUN_COUNT));
+    long oldestSequence = database.getFileSet().readOldestSnapshotSequence();
+    garbage.releaseViews(oldestSequence);
+    boolean skipsTiers =
+        System.nanoTime() - expiryEndNanos < 0
+            && planner.shouldSkipTiers(garbage.getGarbageBytes())
+            && !database.getLimiter().isIdle();
+    boolean isWaiting =
+        startFullMergeIfDue(planner, oldestSequence, skipsTiers && runCount >= untieredRunLimit);
+    if (!isWaiting
+        && jobs.size() < MAX_ACTIVE_MERGES
+        && (!skipsTiers || runCount >= EXPECTED_RUN_COUNT)) {
+      startTierMergeIfDue(createPlanner(), Math.min(1, urgency));
+    }
+    pendingBytes = sumRemainingBytes(planner, job -> true);
+    long freeingBytes = sumRemainingBytes(planner, job -> job.purpose != Purpose.TIER);
+    spaceUrgency = freeingBytes == 0 ? 0 : computeSpaceUrgency(planner);
     // A few runs too many are normal while a merge of all runs is in progress.
     database
         .getLimiter()
         .updateLimit(
-            urgency * Math.min(1, urgency), diskSpace.isLow() ? 0 : planner.freeDiskBytes() / 4);
-    if (System.nanoTime() - nextMergeNanos >= 0) {
-      long oldestSequence = database.getFileSet().readOldestSnapshotSequence();
-      long garbageBytes = estimateGarbageBytes(runs, oldestSequence);
-      boolean skipsTiers =
-          System.nanoTime() - expiryEndNanos < 0
-              && planner.shouldSkipTiers(garbageBytes)
-              && !database.getLimiter().isIdle();
-      if (jobs.isEmpty()) {
-        startFullMergeIfDue(
-            planner, oldestSequence, garbageBytes, skipsTiers && runCount >= untieredRunLimit);
-      }
-      if (jobs.size() < MAX_ACTIVE_MERGES && (!skipsTiers || runCount >= EXPECTED_RUN_COUNT)) {
-        startTierMergeIfDue(planner, Math.min(1, urgency));
-      }
-    }
-    pendingBytes = jobs.stream().mapToLong(job -> job.merge().computeRemainingBytes(runs)).sum();
-    isOverloaded = runCount >= MAX_RUN_COUNT && !jobs.isEmpty();
+            Math.max(spaceUrgency, urgency * Math.min(1, urgency)),
+            diskSpace.isLow() ? 0 : planner.computeSpareBytes() / 4);
+    isOverloaded =
+        (runCount >= MAX_RUN_COUNT && !jobs.isEmpty())
+            || (freeingBytes > 0 && diskSpace.getFreeBytes() < diskSpace.getReserveBytes() / 2);
     return false;
+  }
+
+  /** What clients write during a merge of all runs must fit in half of the spare space. */
+  private double computeSpaceUrgency(MergePlanner planner) {
+    double spareBytes = Math.max(1, diskSpace.getFreeBytes() - diskSpace.getReserveBytes());
+    return Math.min(
+        MAX_SPACE_URGENCY,
+        BackgroundWriteLimiter.computeUrgency(2 * SortedRun.sumSizes(planner.runs()) / spareBytes));
+  }
+
+  private long sumRemainingBytes(MergePlanner planner, Predicate<Job> filter) {
+    return jobs.stream()
+        .filter(filter)
+        .mapToLong(
+            job -> SortedRun.sumSizes(job.steps.getMerge().listRemainingRuns(planner.runs())))
+        .sum();
   }
 
   private MergePlanner createPlanner() {
     List<SortedRun> runs = database.getFileSet().listSortedRuns();
     int deepestLevel = runs.isEmpty() ? 0 : runs.get(runs.size() - 1).level();
-    return new MergePlanner(runs, Math.max(maxLevel, deepestLevel), diskSpace.getFreeBytes());
+    long runningBytes = jobs.stream().mapToLong(job -> job.runningStepBytes).sum();
+    long freeBytes = diskSpace.getFreeBytes();
+    return new MergePlanner(
+        runs,
+        Math.max(maxLevel, deepestLevel),
+        // The reading already lacks the part that the running steps have written.
+        Math.max(freeBytes / 4, freeBytes - runningBytes),
+        diskSpace.getReserveBytes());
   }
 
   private void startTierMergeIfDue(MergePlanner planner, double urgency) {
+    if (isDelayed(Purpose.TIER)) {
+      return;
+    }
     double factor = database.getLimiter().isIdle() ? IDLE_GROWTH_FACTOR : growthFactor;
     RunMerge merge =
         planner.planTierMerge(
             factor + urgency * (URGENT_GROWTH_FACTOR - factor),
-            jobs.stream().map(Job::merge).toList());
+            jobs.stream().map(job -> job.steps.getMerge()).toList());
     if (merge != null) {
       growthFactor = drawGrowthFactor();
-      startJob(new Job(merge, 1, () -> {}));
+      startJob(new Job(Purpose.TIER, new BoundedMerge(merge, null), () -> {}));
     }
   }
 
-  private void startFullMergeIfDue(
-      MergePlanner planner, long oldestSequence, long garbageBytes, boolean hasTooManyRuns) {
-    Reclaim reclaim = reclaims.peek();
-    if (reclaim != null && reclaim.sequence() <= oldestSequence) {
-      Runnable onComplete = () -> reclaims.remove().onReclaimed().run();
-      if (database.getFileSet().hasReclaimableSpace(reclaim.range())) {
-        startFullMerge(planner, reclaim.range(), 0, onComplete);
-      } else {
-        onComplete.run();
-      }
-      return;
+  /** Returns whether such a merge waits for the end of those that it has cancelled. */
+  private boolean startFullMergeIfDue(
+      MergePlanner planner, long oldestSequence, boolean hasTooManyRuns) {
+    Reclaim reclaim = findDueReclaim(oldestSequence);
+    if (reclaim == null && !isGarbageDue(planner, hasTooManyRuns)) {
+      return false;
     }
-    long totalBytes = SortedRun.sumSizes(planner.runs());
-    // Garbage may take as much space as the live data, but only if the disk has it to spare.
-    long thresholdBytes =
-        Math.min(
-            database.getLimiter().isIdle() ? totalBytes / 5 : (long) (garbageFraction * totalBytes),
-            planner.freeDiskBytes() / 2);
-    if ((hasTooManyRuns
-            || garbageBytes
-                >= Math.max(MIN_GARBAGE_BYTES, Math.max(totalBytes / 10, thresholdBytes)))
-        && System.nanoTime() - nextFullMergeNanos >= 0) {
-      nextFullMergeNanos = System.nanoTime() + MIN_FULL_MERGE_INTERVAL.toNanos();
-      untieredRunLimit = drawUntieredRunLimit();
-      garbageFraction = drawGarbageFraction();
-      long reportedBytes = reportedGarbageBytes.get();
-      startFullMerge(
-          planner,
-          RunMerge.ALL_KEYS,
-          1 - (double) garbageBytes / totalBytes,
-          // This also discards the errors of all earlier estimates.
-          () -> removedGarbageBytes = reportedBytes);
+    Purpose purpose = reclaim != null ? Purpose.RECLAIM : Purpose.GARBAGE;
+    if (!jobs.isEmpty()) {
+      boolean shouldCancel =
+          planner.computeSpareBytes() < SortedRun.sumSizes(planner.runs())
+              && jobs.stream().allMatch(job -> job.purpose.compareTo(purpose) < 0);
+      jobs.forEach(job -> job.isCancelled |= shouldCancel);
+      return shouldCancel;
     }
-  }
-
-  private long estimateGarbageBytes(List<SortedRun> runs, long oldestSequence) {
-    return Math.min(
-        SortedRun.sumSizes(runs),
-        reportedGarbageBytes.get()
-            - removedGarbageBytes
-            + estimateDeletedBytes(runs, oldestSequence));
-  }
-
-  /** Assumes that a tombstone which no view needs cancels one entry of the average size. */
-  private static long estimateDeletedBytes(List<SortedRun> runs, long oldestSequence) {
-    long putCount = 0;
-    long deletionCount = 0;
-    for (SortedRun run : runs) {
-      for (SortedRun.TableFile file : run.files()) {
-        putCount += file.entryCount() - file.deletionCount();
-        deletionCount += file.largestSequence() <= oldestSequence ? file.deletionCount() : 0;
-      }
-    }
-    return (long) (SortedRun.sumSizes(runs) * Math.min(1, deletionCount / (putCount + 1.0)));
-  }
-
-  private void startFullMerge(
-      MergePlanner planner, KeyRange range, double liveFraction, Runnable onComplete) {
-    RunMerge division =
-        range.equals(RunMerge.ALL_KEYS) && planner.fitsOneStep(liveFraction)
-            ? null
-            : planner.planDividingMerge(range);
-    if (division == null) {
-      startMergeFromLevel(0, range, liveFraction, onComplete);
-    } else {
+    if (reclaim != null) {
+      // One that cannot be completed must not block the others.
+      reclaims.add(reclaims.remove());
+      RunMerge merge = planner.planFullMerge(reclaim.range());
       startJob(
           new Job(
-              division,
-              1,
-              () -> startMergeFromLevel(division.outputLevel, range, liveFraction, onComplete)));
+              purpose,
+              new BoundedMerge(merge, reclaim.deletion()),
+              () -> completeReclaim(reclaim)));
+      return false;
     }
+    nextFullMergeNanos = System.nanoTime() + MIN_FULL_MERGE_INTERVAL.toNanos();
+    untieredRunLimit = drawUntieredRunLimit();
+    garbageFraction = drawGarbageFraction();
+    GarbageLedger.Mark mark = garbage.createMark();
+    Runnable onComplete =
+        () -> {
+          isGarbageUnknown = false;
+          garbage.completeFullMerge(mark);
+        };
+    startJob(
+        new Job(
+            purpose, new BoundedMerge(planner.planFullMerge(RunMerge.ALL_KEYS), null), onComplete));
+    return false;
   }
 
-  private void startMergeFromLevel(
-      int topLevel, KeyRange range, double liveFraction, Runnable onComplete) {
-    RunMerge merge = createPlanner().planFullMerge(topLevel, range);
-    if (merge == null) {
-      onComplete.run();
-    } else {
-      startJob(new Job(merge, liveFraction, onComplete));
+  /** Completes the reclaims that would free nothing, and returns the first other one. */
+  private @Nullable Reclaim findDueReclaim(long oldestSequence) {
+    if (isDelayed(Purpose.RECLAIM)
+        || jobs.stream().anyMatch(job -> job.purpose == Purpose.RECLAIM)) {
+      return null;
     }
+    while (!reclaims.isEmpty() && reclaims.getFirst().maxSequence() <= oldestSequence) {
+      if (database.getFileSet().hasReclaimableSpace(reclaims.getFirst().range())) {
+        return reclaims.getFirst();
+      }
+      completeReclaim(reclaims.getFirst());
+    }
+    return null;
+  }
+
+  private void completeReclaim(Reclaim reclaim) {
+    reclaims.remove(reclaim);
+    reclaim.onReclaimed().run();
+  }
+
+  /** Garbage may take as much space as the live data, but only if the disk has it to spare. */
+  private boolean isGarbageDue(MergePlanner planner, boolean hasTooManyRuns) {
+    long totalBytes = SortedRun.sumSizes(planner.runs());
+    long garbageBytes = Math.min(totalBytes, garbage.getGarbageBytes());
+    if (isDelayed(Purpose.GARBAGE) || totalBytes < MIN_GARBAGE_BYTES) {
+      return false;
+    }
+    if (isGarbageUnknown && diskSpace.isFull() && planner.runs().size() > 1) {
+      return true;
+    }
+    boolean isWorthwhile =
+        garbageBytes >= Math.max(MIN_GARBAGE_BYTES, MIN_MERGED_GARBAGE_FRACTION * totalBytes);
+    if (isWorthwhile && garbageBytes >= planner.computeSpareBytes() / 2) {
+      return true;
+    }
+    double fraction = database.getLimiter().isIdle() ? IDLE_GARBAGE_FRACTION : garbageFraction;
+    return (hasTooManyRuns || (isWorthwhile && garbageBytes >= fraction * totalBytes))
+        && System.nanoTime() - nextFullMergeNanos >= 0;
   }
 
   private void startJob(Job job) {
@@ -280,44 +370,71 @@ final class Compactor implements AutoCloseable {
   }
 
   private void startNextStep(Job job) {
-    MergePlanner planner = createPlanner();
-    RunMerge.Step step = job.merge().planStep(planner.runs(), planner.computeStepBytes());
+    diskSpace.refreshFreeBytes();
+    MergeStep step =
+        job.steps.planStep(createPlanner(), database.getFileSet().readOldestSnapshotSequence());
     if (step == null) {
+      endJob(job);
+      return;
+    }
+    job.runningStepBytes = step.maxOutputBytes();
+    workers.execute(
+        runCount >= URGENT_RUN_COUNT || spaceUrgency >= 1 || diskSpace.isLow(),
+        () -> {
+          List<File> outputs = database.getFileSet().compactFiles(step);
+          long outputBytes = outputs == null ? 0 : outputs.stream().mapToLong(File::length).sum();
+          thread.execute(() -> finishStep(job, step, outputs, outputBytes));
+        });
+  }
+
+  private void finishStep(Job job, MergeStep step, @Nullable List<File> outputs, long outputBytes) {
+    job.runningStepBytes = 0;
+    long inputBytes = SortedRun.sumFileSizes(step.files());
+    if (outputs == null) {
       jobs.remove(job);
-      job.onComplete().run();
-    } else if (!planner.hasSpaceFor(step, job.liveFraction())) {
+      LOGGER.warn(
+          "A compaction of {} bytes did not complete; it is repeated in {} s",
+          inputBytes,
+          delayMerges(job.purpose).toSeconds());
+      return;
+    }
+    long droppedBytes = Math.max(0, inputBytes - outputBytes);
+    job.droppedBytes += droppedBytes;
+    garbage.recordDroppedBytes(droppedBytes);
+    job.steps.completeStep(step, outputs.stream().map(File::getName).toList());
+    if (job.isCancelled) {
       jobs.remove(job);
     } else {
-      workers.execute(
-          runCount >= URGENT_RUN_COUNT || diskSpace.isLow(),
-          () -> {
-            OptionalLong outputBytes =
-                database
-                    .getFileSet()
-                    .compactFiles(
-                        step.fileNames(), job.merge().outputLevel, job.merge().outputFileBytes);
-            thread.execute(() -> finishStep(job, step, outputBytes));
-          });
+      startNextStep(job);
     }
   }
 
-  private void finishStep(Job job, RunMerge.Step step, OptionalLong outputBytes) {
-    if (outputBytes.isEmpty()) {
+  private void endJob(Job job) {
+    jobs.remove(job);
+    if (!job.steps.hasSkippedInput()) {
+      backoffs.remove(job.purpose);
+      job.onComplete.run();
+    } else if (job.droppedBytes < MIN_GARBAGE_BYTES) {
       LOGGER.warn(
-          "A compaction of {} bytes did not complete; compactions resume in {} s",
-          step.inputBytes(),
-          retryDelay.toSeconds());
-      jobs.remove(job);
-      nextMergeNanos = System.nanoTime() + retryDelay.toNanos();
-      Duration doubled = retryDelay.multipliedBy(2);
-      retryDelay = doubled.compareTo(MAX_RETRY_DELAY) < 0 ? doubled : MAX_RETRY_DELAY;
-      return;
+          "A merge skipped table files for which the {} free bytes are too few; it is repeated in {} s",
+          diskSpace.getFreeBytes(),
+          delayMerges(job.purpose).toSeconds());
     }
-    retryDelay = MIN_RETRY_DELAY;
-    long droppedBytes = Math.max(0, step.inputBytes() - outputBytes.getAsLong());
-    removedGarbageBytes = Math.min(reportedGarbageBytes.get(), removedGarbageBytes + droppedBytes);
-    job.merge().completeStep(step);
-    startNextStep(job);
+  }
+
+  private boolean isDelayed(Purpose purpose) {
+    Backoff backoff = backoffs.get(purpose);
+    return backoff != null && System.nanoTime() - backoff.endNanos < 0;
+  }
+
+  /** Returns the delay. */
+  private Duration delayMerges(Purpose purpose) {
+    Backoff backoff = backoffs.computeIfAbsent(purpose, unused -> new Backoff());
+    Duration delay = backoff.delay;
+    backoff.endNanos = System.nanoTime() + delay.toNanos();
+    Duration doubled = delay.multipliedBy(2);
+    backoff.delay = doubled.compareTo(MAX_RETRY_DELAY) < 0 ? doubled : MAX_RETRY_DELAY;
+    return delay;
   }
 
   private static double drawGarbageFraction() {

@@ -66,7 +66,7 @@ final class DiskSpace {
     return freeBytes < 2 * getReserveBytes();
   }
 
-  private long getReserveBytes() {
+  long getReserveBytes() {
     return Math.min(MAX_RESERVE_BYTES, totalBytes / 8);
   }
 

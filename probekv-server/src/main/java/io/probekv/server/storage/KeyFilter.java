@@ -179,13 +179,10 @@ final class KeyFilter {
   /** Adds one thread's keys in groups, so that their misses in the CPU's cache overlap. */
   final class Adder {
     private final long[] fingerprints = new long[GROUP_SIZE];
-    private final int[] entrySizes = new int[GROUP_SIZE];
     private int keyCount;
-    private long overwrittenBytes;
 
     /** The filter may lack the key until {@link #flushKeys} returns. */
-    void addKey(byte[] key, int offset, int length, int valueLength) {
-      entrySizes[keyCount] = length + valueLength;
+    void addKey(byte[] key, int offset, int length) {
       fingerprints[keyCount++] = computeFingerprint(key, offset, length);
       if (keyCount == GROUP_SIZE) {
         flushKeys();
@@ -196,32 +193,26 @@ final class KeyFilter {
       touchBlocks(sections, fingerprints, keyCount);
       synchronized (KeyFilter.this) {
         for (int i = 0; i < keyCount; i++) {
-          overwrittenBytes += addFingerprint(fingerprints[i]) ? 0 : entrySizes[i];
+          addFingerprint(fingerprints[i]);
         }
       }
       keyCount = 0;
     }
+  }
 
-    /** Returns and resets the size of the entries whose keys the filter already had. */
-    long takeOverwrittenBytes() {
-      long byteCount = overwrittenBytes;
-      overwrittenBytes = 0;
-      return byteCount;
+  @SuppressWarnings("ReferenceEquality")
+  private void addFingerprint(long fingerprint) {
+    Section newest = sections.get(getSectionIndex(fingerprint));
+    Section complete = completeSections.get(getSectionIndex(fingerprint));
+    addToSection(newest, fingerprint);
+    if (complete != null && complete != newest) {
+      addToSection(complete, fingerprint);
     }
   }
 
-  /** Returns false if the filter already has the key. */
-  @SuppressWarnings("ReferenceEquality")
-  private boolean addFingerprint(long fingerprint) {
-    Section newest = sections.get(getSectionIndex(fingerprint));
-    Section complete = completeSections.get(getSectionIndex(fingerprint));
-    boolean isNew = addToSection(newest, fingerprint);
-    return (complete == null || complete == newest) ? isNew : addToSection(complete, fingerprint);
-  }
-
-  private boolean addToSection(Section section, long fingerprint) {
+  private void addToSection(Section section, long fingerprint) {
     if (hasBits(section.filters, fingerprint)) {
-      return false;
+      return;
     }
     if (section.freeCapacity == 0) {
       addFilter(section);
@@ -235,7 +226,6 @@ final class KeyFilter {
     page.putLong(offset, page.getLong(offset) | getMask(bitIndexes));
     offset += Long.BYTES;
     page.putLong(offset, page.getLong(offset) | getMask(bitIndexes >>> Integer.SIZE));
-    return true;
   }
 
   /** Without memory for a filter of twice the size, the last one is filled beyond its capacity. */

@@ -4,7 +4,6 @@ import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreKeys;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
@@ -40,9 +39,10 @@ final class KeyFilterBuilder implements AutoCloseable {
 
   private final ArrayDeque<KeyRange> unreadRanges = new ArrayDeque<>();
   private final long[] scannedKeyCounts = new long[KeyFilter.SECTION_COUNT];
-  private final double initialEntryCount;
+  private final long initialEntryBytes;
   private final long initialFileBytes;
   private LongConsumer onGarbageFound;
+  private long scannedEntryBytes;
   private int lastCheckedIndex;
   private boolean isAwaitingWriter;
   private volatile boolean isClosed;
@@ -66,13 +66,8 @@ final class KeyFilterBuilder implements AutoCloseable {
     this.writerThread = writerThread;
     this.onGarbageFound = onGarbageFound;
     adder = filter.new Adder();
-    List<SortedRun> runs = database.getFileSet().listSortedRuns();
-    initialFileBytes = SortedRun.sumSizes(runs);
-    initialEntryCount =
-        runs.stream()
-            .flatMap(run -> run.files().stream())
-            .mapToLong(file -> file.entryCount() - file.deletionCount())
-            .sum();
+    initialFileBytes = SortedRun.sumSizes(database.getFileSet().listSortedRuns());
+    initialEntryBytes = database.getFileSet().sumEntryBytes();
     for (int index = 0; index < KeyFilter.SECTION_COUNT; index++) {
       filter.startRebuild(index, HEADROOM_FACTOR * estimateKeyCount(index));
       incompleteSections.add(index);
@@ -106,7 +101,7 @@ final class KeyFilterBuilder implements AutoCloseable {
     if (unreadRanges.isEmpty()) {
       // A key leaves the buffer only once RocksDB has it, so this order misses none.
       for (KeyRange range : listRanges(index)) {
-        buffer.visitBufferedKeys(range, key -> adder.addKey(key, 0, key.length, 0));
+        buffer.visitBufferedKeys(range, key -> adder.addKey(key, 0, key.length));
         unreadRanges.add(range);
       }
     }
@@ -115,7 +110,12 @@ final class KeyFilterBuilder implements AutoCloseable {
       KeyRange range = unreadRanges.remove();
       byte[] nextKey =
           database.visitDataKeys(
-              range, deadlineNanos, (key, offset, length) -> adder.addKey(key, offset, length, 0));
+              range,
+              deadlineNanos,
+              (key, keyLength, valueLength) -> {
+                adder.addKey(key, 0, keyLength);
+                scannedEntryBytes += keyLength + valueLength;
+              });
       if (nextKey != null) {
         unreadRanges.addFirst(range.withMinStart(nextKey));
       }
@@ -132,7 +132,7 @@ final class KeyFilterBuilder implements AutoCloseable {
     filter.completeRebuild(index);
     scannedKeyCounts[index] = filter.getKeyCount(index);
     if (incompleteSections.isEmpty()) {
-      double liveFraction = Arrays.stream(scannedKeyCounts).sum() / (initialEntryCount + 1);
+      double liveFraction = scannedEntryBytes / (initialEntryBytes + 1.0);
       onGarbageFound.accept((long) (initialFileBytes * Math.max(0, 1 - liveFraction)));
       onGarbageFound = byteCount -> {};
     }

@@ -9,30 +9,56 @@ import org.jspecify.annotations.Nullable;
  *
  * @param runs from the newest to the oldest
  * @param maxLevel the deepest level that a merge may write
+ * @param freeDiskBytes omits what the running steps may still write
+ * @param reserveBytes the free space below which the server refuses writes
  */
-record MergePlanner(List<SortedRun> runs, int maxLevel, long freeDiskBytes) {
+record MergePlanner(List<SortedRun> runs, int maxLevel, long freeDiskBytes, long reserveBytes) {
   private static final long MIN_FILE_BYTES = 4 << 20;
-  private static final long MIN_DIVIDED_FILE_BYTES = 64 << 10;
+  private static final int FILES_PER_STEP = 4;
+
+  /** Files shrink with the free space only until the store would have this many. */
+  private static final int MAX_SMALL_FILE_COUNT = 2048;
+
   private static final long MIN_STEP_LIMIT_BYTES = 2L << 30;
 
   /** Smaller runs count as this large, so that they are merged with each other. */
   private static final long MIN_RUN_BYTES = 1 << 20;
 
-  /** Bounds the output of a step if the garbage is overestimated. */
-  private static final double MIN_LIVE_FRACTION = 0.5;
-
   private static final double MIN_SKIPPING_GARBAGE_FRACTION = 0.125;
 
-  /** Returns the input size that a step should not exceed. */
-  long computeStepBytes() {
-    return Math.min(
-        freeDiskBytes / 4, Math.max(MIN_STEP_LIMIT_BYTES, SortedRun.sumSizes(runs) / 8));
+  /** Returns the free space that writes and merges can use without a refusal of writes. */
+  long computeSpareBytes() {
+    return Math.max(0, freeDiskBytes - reserveBytes);
   }
 
-  /** Returns whether one step may merge all runs, of which it keeps {@code liveFraction}. */
-  boolean fitsOneStep(double liveFraction) {
-    return SortedRun.sumSizes(runs) * Math.max(MIN_LIVE_FRACTION, liveFraction)
-        <= computeStepBytes();
+  /** Returns the usual output of a step. Twice as much is still ample. */
+  long computeStepBytes() {
+    return Math.min(
+        Math.max(computeSpareBytes() / 4, freeDiskBytes / 8),
+        Math.max(MIN_STEP_LIMIT_BYTES, SortedRun.sumSizes(runs) / 8));
+  }
+
+  /** Returns the most that a step may write if it cannot be made smaller. */
+  long computeMaxOutputBytes() {
+    return freeDiskBytes - freeDiskBytes / 4;
+  }
+
+  /** Returns the size of files that later steps can take without dividing them. */
+  long computeMaxFileBytes() {
+    return Math.max(
+        1,
+        Math.max(
+            computeStepBytes() / FILES_PER_STEP, SortedRun.sumSizes(runs) / MAX_SMALL_FILE_COUNT));
+  }
+
+  /** Returns the deepest level above all runs that are not in level 0, which may be 0. */
+  int findDeepestFreeTopLevel() {
+    return runs.stream()
+            .mapToInt(SortedRun::level)
+            .filter(level -> level > 0)
+            .min()
+            .orElse(maxLevel + 1)
+        - 1;
   }
 
   /**
@@ -42,12 +68,7 @@ record MergePlanner(List<SortedRun> runs, int maxLevel, long freeDiskBytes) {
   boolean shouldSkipTiers(long garbageBytes) {
     long totalBytes = SortedRun.sumSizes(runs);
     return garbageBytes > totalBytes * MIN_SKIPPING_GARBAGE_FRACTION
-        && fitsOneStep(1 - (double) garbageBytes / totalBytes);
-  }
-
-  /** Returns whether the disk has ample space for a step that keeps this part of its input. */
-  boolean hasSpaceFor(RunMerge.Step step, double liveFraction) {
-    return step.inputBytes() * liveFraction <= freeDiskBytes / 2.0;
+        && Math.max(totalBytes / 2, totalBytes - garbageBytes) <= computeStepBytes();
   }
 
   /**
@@ -72,9 +93,10 @@ record MergePlanner(List<SortedRun> runs, int maxLevel, long freeDiskBytes) {
         totalBytes += sizes[start];
         largestBytes = Math.max(largestBytes, sizes[start]);
         if (totalBytes >= growthFactor * largestBytes) {
-          RunMerge merge = createMerge(start, end, levelLimit, RunMerge.ALL_KEYS, MIN_FILE_BYTES);
-          RunMerge.Step step = merge.planStep(runs, 0);
-          if (step != null && hasSpaceFor(step, 1)) {
+          RunMerge merge = createMerge(start, end, levelLimit, RunMerge.ALL_KEYS);
+          // A merge within level 0 has one step, and writes one file.
+          if (merge.outputLevel > 0
+              || SortedRun.sumSizes(runs.subList(start, end)) <= computeStepBytes()) {
             return merge;
           }
           break;
@@ -84,33 +106,9 @@ record MergePlanner(List<SortedRun> runs, int maxLevel, long freeDiskBytes) {
     return null;
   }
 
-  /**
-   * Returns the merge that must precede {@link #planFullMerge}, or null. The files of the newest
-   * runs span many keys, and would draw all older runs into one step. It divides them.
-   */
-  @Nullable RunMerge planDividingMerge(KeyRange range) {
-    long stepBytes = computeStepBytes();
-    RunMerge fullMerge = planFullMerge(0, range);
-    RunMerge.Step step = fullMerge == null ? null : fullMerge.planStep(runs, 0);
-    if (step == null || step.inputBytes() <= stepBytes / 2) {
-      return null;
-    }
-    int end = 0;
-    while (end < runs.size() - 1 && SortedRun.sumSizes(runs.subList(0, end + 1)) <= stepBytes) {
-      end++;
-    }
-    // RocksDB does not divide the files of level 0.
-    return end == 0 || runs.get(end).level() <= 1
-        ? null
-        : createMerge(0, end, maxLevel + 1, RunMerge.ALL_KEYS, MIN_DIVIDED_FILE_BYTES);
-  }
-
-  /** Returns a merge of {@code range} in all runs from {@code topLevel} on, or null if none is. */
-  @Nullable RunMerge planFullMerge(int topLevel, KeyRange range) {
-    int start = (int) runs.stream().filter(run -> run.level() < topLevel).count();
-    return start == runs.size()
-        ? null
-        : createMerge(start, runs.size(), maxLevel + 1, range, MIN_FILE_BYTES);
+  /** Returns a merge of {@code range} in all runs, of which there must be one. */
+  RunMerge planFullMerge(KeyRange range) {
+    return createMerge(0, runs.size(), maxLevel + 1, range);
   }
 
   private static boolean isNewerThan(SortedRun run, int levelLimit, List<RunMerge> merges) {
@@ -119,9 +117,9 @@ record MergePlanner(List<SortedRun> runs, int maxLevel, long freeDiskBytes) {
   }
 
   /** The output goes as deep as it can, which leaves the levels above it to newer runs. */
-  private RunMerge createMerge(
-      int start, int end, int levelLimit, KeyRange range, long minFileBytes) {
+  private RunMerge createMerge(int start, int end, int levelLimit, KeyRange range) {
     int nextLevel = end < runs.size() ? Math.min(levelLimit, runs.get(end).level()) : levelLimit;
-    return new RunMerge(runs.subList(start, end), Math.max(0, nextLevel - 1), range, minFileBytes);
+    return new RunMerge(
+        runs.subList(start, end), Math.max(0, nextLevel - 1), range, MIN_FILE_BYTES);
   }
 }

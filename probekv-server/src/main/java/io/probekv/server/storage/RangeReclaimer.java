@@ -57,7 +57,8 @@ final class RangeReclaimer implements AutoCloseable {
       view.scan(
           StoreKeys.getMetadataRange(RocksDatabase.STORE_GROUP_ID, MARKER_DIRECTORY),
           (key, value) -> {
-            reclaimRange(CODEC.decode(value));
+            KeyRange range = CODEC.decode(value);
+            thread.execute(() -> compactRange(range, 0));
             return true;
           });
     }
@@ -86,10 +87,12 @@ final class RangeReclaimer implements AutoCloseable {
 
   /** Frees the space of {@code range}, whose deletion has been applied, in the background. */
   void reclaimRange(KeyRange range) {
-    thread.execute(() -> compactRange(range));
+    long sequence = database.getLatestSequence();
+    thread.execute(() -> compactRange(range, sequence));
   }
 
-  private void compactRange(KeyRange range) {
+  /** {@code sequence} is that of the deletion, or 0 if it is unknown. */
+  private void compactRange(KeyRange range, long sequence) {
     failedRanges.removeIf(
         other ->
             Arrays.equals(other.start(), range.start()) && Arrays.equals(other.end(), range.end()));
@@ -97,14 +100,16 @@ final class RangeReclaimer implements AutoCloseable {
       return;
     }
     if (!tryCompact(
-        range, () -> writeBatch.accept(writer -> writer.delete(encodeMarkerKey(range))))) {
+        range,
+        sequence,
+        () -> writeBatch.accept(writer -> writer.delete(encodeMarkerKey(range))))) {
       failedRanges.add(range);
       retryAtNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(retrySeconds);
     }
   }
 
   /** Returns false if the disk has too little space. */
-  private boolean tryCompact(KeyRange range, Runnable onReclaimed) {
+  private boolean tryCompact(KeyRange range, long sequence, Runnable onReclaimed) {
     if (!database.getFileSet().hasReclaimableSpace(range)) {
       onReclaimed.run();
     } else if (range.start()[0] == StoreKeys.METADATA_PREFIX) {
@@ -116,7 +121,7 @@ final class RangeReclaimer implements AutoCloseable {
       if (!database.flushBatches()) {
         return false;
       }
-      compactor.reclaimRange(range, onReclaimed);
+      compactor.reclaimRange(range, sequence, onReclaimed);
     }
     return true;
   }
@@ -129,7 +134,7 @@ final class RangeReclaimer implements AutoCloseable {
           "Repeating the compaction of {} deleted key ranges, which lacked disk space",
           failedRanges.size());
       retrySeconds = Math.min(MAX_RETRY_SECONDS, 2 * retrySeconds);
-      List.copyOf(failedRanges).forEach(this::compactRange);
+      List.copyOf(failedRanges).forEach(range -> compactRange(range, 0));
     }
     return false;
   }

@@ -5,6 +5,7 @@ import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
 import io.probekv.core.stripe.StoredCounters;
 import io.probekv.protocol.cluster.ShardSize;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -34,6 +35,11 @@ import org.rocksdb.WriteBatch;
  * Blocking access to RocksDB, with groups' metadata and users' data in separate column families.
  */
 final class RocksDatabase implements AutoCloseable {
+  /** Receives a key as the start of an array, and the size of its value. */
+  interface EntryVisitor {
+    void visitEntry(byte[] key, int keyLength, int valueLength);
+  }
+
   /** The store's own metadata has this group id, which no group has. */
   static final int STORE_GROUP_ID = -1;
 
@@ -132,8 +138,7 @@ final class RocksDatabase implements AutoCloseable {
    * Visits the users' keys in {@code range} until about {@code deadlineNanos}. Returns the next
    * key, or null if there is none.
    */
-  byte @Nullable [] visitDataKeys(
-      KeyRange range, long deadlineNanos, WriteBatchEncoder.KeyListener visitor) {
+  byte @Nullable [] visitDataKeys(KeyRange range, long deadlineNanos, EntryVisitor visitor) {
     try (Slice end = new Slice(range.end());
         ReadOptions scanOptions = new ReadOptions().setFillCache(false).setIterateUpperBound(end);
         RocksIterator iterator = database.newIterator(dataFamily, scanOptions)) {
@@ -147,7 +152,7 @@ final class RocksDatabase implements AutoCloseable {
         if (length > key.length) {
           key = iterator.key();
         }
-        visitor.recordKey(key, 0, length);
+        visitor.visitEntry(key, length, iterator.value(ByteArrays.EMPTY_ARRAY));
         iterator.next();
       }
       iterator.status();

@@ -6,7 +6,7 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactionOptions;
@@ -24,6 +24,9 @@ import org.rocksdb.Status;
 /** Lists, measures and compacts the table and blob files of a {@link RocksDatabase}. */
 final class RocksFileSet {
   private static final long MIN_RECLAIMED_BYTES = 256 << 10;
+
+  /** RocksDB appends a sequence number and a type to each key. */
+  static final int KEY_TRAILER_BYTES = 8;
 
   /** A result that is valid while RocksDB's files are at {@code version}. */
   private record Listing<T>(long version, T result) {}
@@ -69,7 +72,7 @@ final class RocksFileSet {
 
   private static SortedRun.TableFile convertFile(SstFileMetaData file) {
     return new SortedRun.TableFile(
-        file.fileName(),
+        new File(file.fileName()).getName(),
         file.size(),
         file.smallestKey(),
         file.largestKey(),
@@ -110,6 +113,21 @@ final class RocksFileSet {
       durableSequence = listing;
     }
     return listing.result();
+  }
+
+  /** Returns the size of the keys and values in the table files of users' keys, live or not. */
+  long sumEntryBytes() {
+    try {
+      return database.getPropertiesOfAllTables(dataFamily).values().stream()
+          .mapToLong(
+              table ->
+                  table.getRawKeySize()
+                      - KEY_TRAILER_BYTES * table.getNumEntries()
+                      + table.getRawValueSize())
+          .sum();
+    } catch (RocksDBException e) {
+      throw RocksErrors.convertError(e);
+    }
   }
 
   /** Returns the bytes that a range of users' keys occupies in table files. It reads no data. */
@@ -171,22 +189,24 @@ final class RocksFileSet {
   }
 
   /**
-   * Merges table files of users' keys on this thread, and returns the size of the result. That is
-   * empty if the disk has too little space, the files are in use, or the store is closing.
+   * Runs {@code step} on this thread, and returns the files that it wrote. Returns null if the disk
+   * has too little space, the inputs are in use, or the store is closing.
    */
-  OptionalLong compactFiles(List<String> fileNames, int outputLevel, long outputFileBytes) {
+  @Nullable List<File> compactFiles(MergeStep step) {
+    List<String> names = step.files().stream().map(SortedRun.TableFile::name).toList();
     try (CompactionOptions compaction =
-        new CompactionOptions().setOutputFileSizeLimit(outputFileBytes)) {
-      return OptionalLong.of(
-          database.compactFiles(compaction, dataFamily, fileNames, outputLevel, 0, null).stream()
-              .mapToLong(path -> new File(path).length())
-              .sum());
+        new CompactionOptions().setOutputFileSizeLimit(step.outputFileBytes())) {
+      return database
+          .compactFiles(compaction, dataFamily, names, step.outputLevel(), 0, null)
+          .stream()
+          .map(File::new)
+          .toList();
     } catch (RocksDBException e) {
       if (!RocksErrors.hasCode(e, Status.Code.Aborted)
           && !RocksErrors.hasCode(e, Status.Code.ShutdownInProgress)) {
         RocksErrors.rethrowUnlessDeferred(e);
       }
-      return OptionalLong.empty();
+      return null;
     }
   }
 }

@@ -57,6 +57,8 @@ final class RocksOptions implements AutoCloseable {
         .setWritableFileMaxBufferSize(WRITEBACK_BYTES)
         .setCompactionReadaheadSize(WRITEBACK_BYTES)
         .setAvoidUnnecessaryBlockingIO(true)
+        // Each start writes a manifest, which must not take the space that the first merges need.
+        .setManifestPreallocationSize(WRITEBACK_BYTES / 8)
         .setMaxLogFileSize(8 << 20)
         .setKeepLogFileNum(3);
     // Compactions yield their CPU to the event loops.

@@ -82,7 +82,8 @@ final class RocksStore implements AutoCloseable {
             onFailure);
     buffer.setDrainListener(flusher::wakeThread);
     filterBuilder =
-        new KeyFilterBuilder(filter, database, buffer, thread, compactor::addGarbage, onFailure);
+        new KeyFilterBuilder(
+            filter, database, buffer, thread, compactor::addInitialGarbage, onFailure);
     readThreads = new ReadThreads(onFailure);
     metrics = new StoreMetrics(database, buffer, compactor, filter, meters);
     thread.start(this::runCycle);

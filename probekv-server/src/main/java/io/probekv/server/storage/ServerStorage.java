@@ -113,7 +113,7 @@ public final class ServerStorage implements Closeable {
             meters,
             this::reportFailure);
     resources.push(store::close);
-    blobCollector = new BlobCollector(database, this::reportFailure);
+    blobCollector = new BlobCollector(database, diskSpace, this::reportFailure);
     resources.push(blobCollector::close);
     deleteTemporaryKeys(store.openHandle(Runnable::run));
     shardSizes = new ShardSizeMonitor(database, this::reportFailure);

@@ -106,7 +106,7 @@ class KeyFilterTest {
     KeyFilter.Adder adder = filter.new Adder();
     IntStream.range(firstIndex, endIndex)
         .mapToObj(KeyFilterTest::createKey)
-        .forEach(key -> adder.addKey(key, 0, key.length, 0));
+        .forEach(key -> adder.addKey(key, 0, key.length));
     adder.flushKeys();
   }
 

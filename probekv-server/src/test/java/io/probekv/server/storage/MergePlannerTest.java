@@ -2,7 +2,6 @@ package io.probekv.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.probekv.core.storage.KeyRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,19 +42,22 @@ final class MergePlannerTest {
     IntStream.range(40, 48).forEach(level -> runs.add(createRun(level, 1024 * GIB, 64)));
     RunMerge first = planTierMerge(runs.subList(8, 16));
 
-    RunMerge second = new MergePlanner(runs, MAX_LEVEL, 100 * GIB).planTierMerge(8, List.of(first));
+    RunMerge second =
+        new MergePlanner(runs, MAX_LEVEL, 100 * GIB, 0).planTierMerge(8, List.of(first));
 
     assertThat(runs.stream().filter(second::includesRun)).isEqualTo(runs.subList(0, 8));
     assertThat(second.outputLevel).isEqualTo(39);
   }
 
   @Test
-  void mergeThatCannotBeDividedWaitsForDiskSpace() {
-    List<SortedRun> runs =
-        IntStream.range(40, 48).mapToObj(level -> createRun(level, 128 * MIB, 1)).toList();
+  void mergeWithinLevelZeroWaitsForDiskSpace() {
+    List<SortedRun> runs = new ArrayList<>();
+    IntStream.range(0, 8).forEach(index -> runs.add(createRun(0, 128 * MIB, 1)));
+    runs.add(createRun(1, 100 * GIB, 64));
 
-    assertThat(new MergePlanner(runs, MAX_LEVEL, GIB).planTierMerge(8, List.of())).isNull();
-    assertThat(new MergePlanner(runs, MAX_LEVEL, GIB).planTierMerge(4, List.of())).isNotNull();
+    assertThat(new MergePlanner(runs, MAX_LEVEL, 2 * GIB, 0).planTierMerge(8, List.of())).isNull();
+    assertThat(new MergePlanner(runs, MAX_LEVEL, 2 * GIB, 0).planTierMerge(4, List.of()))
+        .isNotNull();
   }
 
   @Test
@@ -63,28 +65,27 @@ final class MergePlannerTest {
     SortedRun oldest = createRun(47, 100 * GIB, 1600);
     MergePlanner planner =
         new MergePlanner(
-            List.of(createRun(45, MIB, 1), createRun(46, GIB, 1), oldest), MAX_LEVEL, 40 * GIB);
-    KeyRange range = RunMerge.ALL_KEYS;
+            List.of(createRun(45, MIB, 1), createRun(46, GIB, 1), oldest), MAX_LEVEL, 40 * GIB, 0);
+    BoundedMerge merge = new BoundedMerge(planner.planFullMerge(RunMerge.ALL_KEYS), null);
 
-    RunMerge division = planner.planDividingMerge(range);
+    MergeStep division = merge.planStep(planner, 0);
 
-    assertThat(division.includesRun(oldest)).isFalse();
+    assertThat(division.files()).hasSize(2).doesNotContainAnyElementsOf(oldest.files());
+    merge.completeStep(division, List.of());
     List<SortedRun> dividedRuns =
-        List.of(createRun(46, GIB, (int) (GIB / division.outputFileBytes)), oldest);
-    MergePlanner next = new MergePlanner(dividedRuns, MAX_LEVEL, 40 * GIB);
-    assertThat(next.planDividingMerge(range)).isNull();
-    assertThat(
-            next.planFullMerge(46, range)
-                .planStep(dividedRuns, next.computeStepBytes())
-                .inputBytes())
-        .isBetween(8 * GIB, 10 * GIB);
+        List.of(createRun(46, GIB, (int) (GIB / division.outputFileBytes())), oldest);
+    MergeStep step = merge.planStep(new MergePlanner(dividedRuns, MAX_LEVEL, 40 * GIB, 0), 0);
+    assertThat(step.outputLevel()).isEqualTo(47);
+    assertThat(step.maxOutputBytes()).isBetween(8 * GIB, 10 * GIB);
   }
 
   @Test
   void onlyASmallStoreWithGarbageSkipsTiers() {
-    MergePlanner small = new MergePlanner(List.of(createRun(47, 3 * GIB, 64)), MAX_LEVEL, 99 * GIB);
-    MergePlanner large = new MergePlanner(List.of(createRun(47, 9 * GIB, 64)), MAX_LEVEL, 99 * GIB);
-    MergePlanner full = new MergePlanner(small.runs(), MAX_LEVEL, 4 * GIB);
+    MergePlanner small =
+        new MergePlanner(List.of(createRun(47, 3 * GIB, 64)), MAX_LEVEL, 99 * GIB, 0);
+    MergePlanner large =
+        new MergePlanner(List.of(createRun(47, 9 * GIB, 64)), MAX_LEVEL, 99 * GIB, 0);
+    MergePlanner full = new MergePlanner(small.runs(), MAX_LEVEL, 4 * GIB, 0);
 
     assertThat(small.shouldSkipTiers(GIB + GIB / 2)).isTrue();
     assertThat(small.shouldSkipTiers(GIB / 4)).isFalse();
@@ -93,7 +94,7 @@ final class MergePlannerTest {
   }
 
   private static RunMerge planTierMerge(List<SortedRun> runs) {
-    return new MergePlanner(runs, MAX_LEVEL, Long.MAX_VALUE).planTierMerge(8, List.of());
+    return new MergePlanner(runs, MAX_LEVEL, Long.MAX_VALUE, 0).planTierMerge(8, List.of());
   }
 
   /** The files divide all keys evenly. */

@@ -8,7 +8,6 @@ import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
-import io.probekv.core.storage.StoreWriter;
 import io.probekv.protocol.wire.ClusterVersions;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -207,53 +206,6 @@ final class SortedRunsTest {
     assertThat(deepestLevel > RocksOptions.MAX_COMPATIBLE_LEVEL)
         .as("release 1.1.0 refuses level %d", deepestLevel)
         .isEqualTo(clusterVersion == ClusterVersions.THIRD);
-  }
-
-  @Test
-  void mergeInSmallStepsKeepsTheNewestValuesAndTheBoundOfEachStep() throws Exception {
-    RocksDatabase.loadLibrary();
-    StoreModel model = new StoreModel();
-    SplittableRandom random = new SplittableRandom(1);
-    try (RocksOptions options = new RocksOptions(MEMORY_BYTES);
-        RocksDatabase database = new RocksDatabase(root, options, error -> {})) {
-      for (int level = 40; level > 35; level--) {
-        long seed = random.nextLong();
-        StoreBatch batch = writer -> writeRandomValues(writer, seed);
-        model.applyBatch(batch);
-        database.writeBatch(database.createEncoder(() -> {}).encodeBatch(batch));
-        database.flushBatches();
-        String name = database.getFileSet().listSortedRuns().get(0).files().get(0).name();
-        assertThat(database.getFileSet().compactFiles(List.of(name), level, 32 << 10)).isPresent();
-      }
-      long maxBytes = SortedRun.sumSizes(database.getFileSet().listSortedRuns()) / 5;
-      RunMerge merge =
-          new RunMerge(database.getFileSet().listSortedRuns(), 47, RunMerge.ALL_KEYS, 32 << 10);
-
-      for (RunMerge.Step step = merge.planStep(database.getFileSet().listSortedRuns(), maxBytes);
-          step != null;
-          step = merge.planStep(database.getFileSet().listSortedRuns(), maxBytes)) {
-        assertThat(database.getFileSet().compactFiles(step.fileNames(), 47, 32 << 10).orElseThrow())
-            .isLessThanOrEqualTo(maxBytes);
-        merge.completeStep(step);
-        try (StoreView view = database.openView()) {
-          model.assertMatches(view);
-        }
-      }
-
-      assertThat(database.getFileSet().listSortedRuns())
-          .extracting(SortedRun::level)
-          .containsExactly(47);
-    }
-  }
-
-  private static void writeRandomValues(StoreWriter writer, long seed) {
-    SplittableRandom random = new SplittableRandom(seed);
-    for (int i = 0; i < 10_000; i++) {
-      byte[] value = new byte[200];
-      random.nextBytes(value);
-      writer.put(encodeKey(random.nextInt(30_000)), value);
-      writer.delete(encodeKey(random.nextInt(30_000)));
-    }
   }
 
   private static void assertRandomReadsMatch(

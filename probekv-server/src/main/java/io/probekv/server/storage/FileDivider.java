@@ -1,0 +1,156 @@
+package io.probekv.server.storage;
+
+import io.probekv.core.storage.KeyRange;
+import io.probekv.server.storage.SortedRun.TableFile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans the division of table files that draw too many others into a step of one merge. A range
+ * deletion cannot be divided, but the files that it covers add nothing to the step's output.
+ */
+final class FileDivider {
+  /** The table files up to {@code sequence} have no live key in {@code range}. */
+  record RangeDeletion(KeyRange range, long sequence) {
+    boolean coversFile(TableFile file) {
+      return file.largestSequence() <= sequence
+          && Arrays.compareUnsigned(file.smallestKey(), range.start()) >= 0
+          && Arrays.compareUnsigned(file.largestKey(), range.end()) < 0;
+    }
+  }
+
+  private static final int PIECES_PER_STEP = 4;
+  private static final int MAX_PIECE_COUNT = 256;
+
+  /** Bounds the files that a division at each entry creates. A block has fewer entries. */
+  private static final int MAX_SEPARATED_ENTRY_COUNT = 2048;
+
+  /** RocksDB ends a file only after a full block, unless it ends one at each entry. */
+  private final Set<String> singleBlockNames = new HashSet<>();
+
+  /** Such a file spans more than one key only where a range deletion does. */
+  private final Set<String> singleEntryNames = new HashSet<>();
+
+  private @Nullable RangeDeletion deletion;
+
+  /** {@code deletion} is null, or in one of the merge's inputs. */
+  FileDivider(@Nullable RangeDeletion deletion) {
+    this.deletion = deletion;
+  }
+
+  @Nullable RangeDeletion getDeletion() {
+    return deletion;
+  }
+
+  /** Records that the merge may no longer have the deletion among its inputs. */
+  void removeDeletion() {
+    deletion = null;
+  }
+
+  /** Returns the size of those {@code files} that no known range deletion covers. */
+  long boundOutputBytes(List<TableFile> files, long oldestSequence) {
+    List<RangeDeletion> deletions = listDeletions(files, oldestSequence);
+    long sizeBytes = 0;
+    for (TableFile file : files) {
+      boolean isCovered = deletions.stream().anyMatch(known -> known.coversFile(file));
+      sizeBytes += isCovered ? 0 : file.sizeBytes();
+    }
+    return sizeBytes;
+  }
+
+  private List<RangeDeletion> listDeletions(List<TableFile> files, long oldestSequence) {
+    List<RangeDeletion> deletions = new ArrayList<>();
+    for (TableFile file : files) {
+      KeyRange range = new KeyRange(file.smallestKey(), file.largestKey());
+      if (singleEntryNames.contains(file.name())
+          && !range.isEmpty()
+          && file.largestSequence() <= oldestSequence) {
+        long sequence = file.largestSequence() - 1;
+        RangeDeletion last = deletions.isEmpty() ? null : deletions.get(deletions.size() - 1);
+        if (last != null && Arrays.equals(last.range().end(), range.start())) {
+          deletions.remove(deletions.size() - 1);
+          range = new KeyRange(last.range().start(), range.end());
+          sequence = Math.min(sequence, last.sequence());
+        }
+        deletions.add(new RangeDeletion(range, sequence));
+      }
+    }
+    if (deletion != null) {
+      deletions.add(deletion);
+    }
+    return deletions;
+  }
+
+  /**
+   * Returns the division of the file among {@code stepFiles} that spans the most bytes, or null.
+   *
+   * @param isRequired whether the step cannot run otherwise. Only then does it rewrite the oldest
+   *     run, or give entries a file each.
+   */
+  @Nullable MergeStep planDivision(
+      RunMerge merge, List<TableFile> stepFiles, MergePlanner planner, boolean isRequired) {
+    List<SortedRun> runs = planner.runs().stream().filter(merge::includesRun).toList();
+    Set<TableFile> candidates = new HashSet<>(stepFiles);
+    long pieceSpanBytes = Math.max(1, planner.computeStepBytes() / PIECES_PER_STEP);
+    long maxSpanBytes = pieceSpanBytes;
+    MergeStep widest = null;
+    for (SortedRun run : runs.subList(0, runs.size() - (isRequired ? 0 : 1))) {
+      for (TableFile file : run.files()) {
+        if (run.level() == 0
+            || !candidates.contains(file)
+            || singleEntryNames.contains(file.name())) {
+          continue;
+        }
+        long spanBytes = computeSpanBytes(file, stepFiles);
+        MergeStep division =
+            spanBytes <= maxSpanBytes
+                ? null
+                : createDivision(run, file, spanBytes / pieceSpanBytes + 1, isRequired);
+        if (division != null && division.maxOutputBytes() <= planner.computeMaxOutputBytes()) {
+          widest = division;
+          maxSpanBytes = spanBytes;
+        }
+      }
+    }
+    return widest;
+  }
+
+  private @Nullable MergeStep createDivision(
+      SortedRun run, TableFile file, long pieceCount, boolean isRequired) {
+    // Files that share a range deletion stay together, however small they are.
+    List<TableFile> files = run.selectFiles(file.smallestKey(), file.largestKey());
+    long sizeBytes = SortedRun.sumFileSizes(files);
+    if (files.size() == 1 && !singleBlockNames.contains(file.name())) {
+      long pieceBytes = Math.max(1, sizeBytes / Math.min(MAX_PIECE_COUNT, pieceCount));
+      return new MergeStep(files, run.level(), pieceBytes, sizeBytes);
+    }
+    long entryCount = files.stream().mapToLong(TableFile::entryCount).sum();
+    return isRequired && entryCount <= MAX_SEPARATED_ENTRY_COUNT
+        ? new MergeStep(files, run.level(), 0, sizeBytes)
+        : null;
+  }
+
+  /** Counts each of {@code files} at its largest key. */
+  private static long computeSpanBytes(TableFile spanning, List<TableFile> files) {
+    long spanBytes = 0;
+    for (TableFile file : files) {
+      if (Arrays.compareUnsigned(file.largestKey(), spanning.smallestKey()) >= 0
+          && Arrays.compareUnsigned(file.largestKey(), spanning.largestKey()) <= 0) {
+        spanBytes += file.sizeBytes();
+      }
+    }
+    return spanBytes;
+  }
+
+  void completeDivision(MergeStep division, List<String> outputNames) {
+    if (division.outputFileBytes() == 0) {
+      singleEntryNames.addAll(outputNames);
+    } else if (outputNames.size() == 1) {
+      singleBlockNames.addAll(outputNames);
+    }
+  }
+}
