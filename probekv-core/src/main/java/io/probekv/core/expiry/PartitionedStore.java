@@ -102,4 +102,9 @@ final class PartitionedStore implements Store {
   public long getFreeDiskBytes() {
     return store.getFreeDiskBytes();
   }
+
+  @Override
+  public long getSpareDiskBytes() {
+    return store.getSpareDiskBytes();
+  }
 }

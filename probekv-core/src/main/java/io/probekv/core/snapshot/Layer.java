@@ -22,6 +22,19 @@ public record Layer(
     boolean isDropped,
     @Nullable ExpiryCutoff cutoff,
     long storedBytes) {
+  /** Returns a dropped layer before all snapshots, which the next checkpoint deletes. */
+  static Layer createReservation(int partition) {
+    return new Layer(partition, -1, false, true, null, 0);
+  }
+
+  /** Returns whether {@code other} is this layer at another moment, and not dropped. */
+  boolean isSameLayer(Layer other) {
+    return other.partition == partition
+        && other.timestamp == timestamp
+        && other.isForScans == isForScans
+        && !other.isDropped;
+  }
+
   /** Returns where this layer has the key that the main partition has at {@code storeKey}. */
   byte[] encodeKey(byte[] storeKey) {
     byte[] layerKey = storeKey.clone();

@@ -2,7 +2,6 @@ package io.probekv.core.snapshot;
 
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreKeys;
-import io.probekv.core.storage.StoreWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -11,13 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and extends the layers of one shard during one checkpoint, on the store's writer. */
 final class LayerWriter {
-  /** No counter is larger, so no add changes a larger value after its move to a layer. */
-  private static final int MAX_ATOMIC_VALUE_BYTES = 64 << 10;
+  /** Receives the values of all layers of one checkpoint. */
+  interface Output {
+    /** Returns whether it has written {@code value}, which it omits if the layer is lost. */
+    boolean tryPutValue(Layer layer, byte[] layerKey, byte[] value);
+  }
 
   private final Store store;
-  private final StoreWriter output;
+  private final Output output;
   private final List<Layer> layers;
-  private final long storedMask;
   private final long[] addedBytes;
 
   /** What this checkpoint has written for the keys that it may read again. */
@@ -25,15 +26,12 @@ final class LayerWriter {
 
   /**
    * @param layers in the order of their timestamps
-   * @param storedMask the partitions of those that an earlier checkpoint has listed
    * @param addedBytes counts the written bytes by partition
    */
-  LayerWriter(
-      Store store, StoreWriter output, List<Layer> layers, long storedMask, long[] addedBytes) {
+  LayerWriter(Store store, Output output, List<Layer> layers, long[] addedBytes) {
     this.store = store;
     this.output = output;
     this.layers = layers;
-    this.storedMask = storedMask;
     this.addedBytes = addedBytes;
   }
 
@@ -69,11 +67,8 @@ final class LayerWriter {
   /** Writes the stamped {@code value}. {@link #findValue} sees it only if it {@code isReread}. */
   void putValue(Layer layer, byte[] storeKey, byte[] value, boolean isReread) {
     byte[] layerKey = layer.encodeKey(storeKey);
-    if (value.length > MAX_ATOMIC_VALUE_BYTES && (storedMask & 1L << layer.partition()) != 0) {
-      // No limit bounds these, and they stay right if a crash makes the replica replay its log.
-      output.putSeparately(layerKey, value);
-    } else {
-      output.put(layerKey, value);
+    if (!output.tryPutValue(layer, layerKey, value)) {
+      return;
     }
     addedBytes[layer.partition()] += storeKey.length - StoreKeys.DATA_HEADER_BYTES + value.length;
     if (isReread) {

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ public final class SnapshotLayers {
 
   private static final int PARTITION_COUNT =
       StoreKeys.ALL_PARTITION_COUNT - StoreKeys.FIRST_LAYER_PARTITION;
+
+  /** The longest decimal counter with its header and stamp fits in this. */
+  private static final int MAX_COUNTER_BYTES = 64;
 
   private static final Codec<State> CODEC = Codec.of(State.class);
 
@@ -47,10 +51,59 @@ public final class SnapshotLayers {
     @Nullable PartitionMover nextMover;
   }
 
+  /** Writes the values of one checkpoint within a bound on memory, and one on disk space. */
+  private final class BoundedOutput implements LayerWriter.Output {
+    private final StoreWriter writer;
+    private final CopyBudget budget = new CopyBudget(store);
+    private @Nullable State storedState;
+    private long reservedMask;
+
+    BoundedOutput(StoreWriter writer) {
+      this.writer = writer;
+    }
+
+    @Override
+    public boolean tryPutValue(Layer layer, byte[] layerKey, byte[] value) {
+      // A late add may change a counter, and a replay of the log must not repeat that.
+      if (value.length <= MAX_COUNTER_BYTES || StoredValues.getKind(value).isStriped()) {
+        writer.put(layerKey, value);
+        return true;
+      }
+      if (isLost(layer.timestamp()) || !budget.tryCharge(layerKey.length + value.length)) {
+        lostTimestamp.accumulateAndGet(layer.timestamp(), Math::max);
+        return false;
+      }
+      reservePartition(layer);
+      // It stays right if a crash makes the replica replay its log.
+      writer.putSeparately(layerKey, value);
+      return true;
+    }
+
+    /**
+     * A crash can leave the separate puts without their checkpoint. So unless the stored state
+     * lists the layer, it first gets a dropped one in that partition, which no snapshot reads.
+     */
+    private void reservePartition(Layer layer) {
+      if (hasPartition(reservedMask, layer)) {
+        return;
+      }
+      reservedMask |= 1L << layer.partition();
+      State state = storedState != null ? storedState : readState();
+      if (state.layers().stream().noneMatch(layer::isSameLayer)) {
+        List<Layer> reserved = new ArrayList<>(state.layers());
+        reserved.removeIf(other -> other.partition() == layer.partition());
+        reserved.add(0, Layer.createReservation(layer.partition()));
+        state = new State(state.catalog(), reserved);
+        writer.putSeparately(encodeStateKey(shardId), CODEC.encode(state));
+      }
+      storedState = state;
+    }
+  }
+
   private final Store store;
   private final Store rawStore;
   private final int shardId;
-  private SnapshotCatalog catalog = SnapshotCatalog.EMPTY;
+  private SnapshotCatalog catalog;
 
   /** In the order of their timestamps. */
   private final List<Layer> layers = new ArrayList<>();
@@ -63,10 +116,15 @@ public final class SnapshotLayers {
   /** That of the newest kept layer before {@link #maxTimestamp}. */
   private long passedTimestamp = StoredValues.NO_STAMP;
 
+  /**
+   * The layers up to this one lack values, for which the disk had no space. The store's writer
+   * raises it before any view shows that checkpoint, which stores them as dropped.
+   */
+  private final AtomicLong lostTimestamp = new AtomicLong(StoredValues.NO_STAMP);
+
   private long nextTimestamp = Long.MAX_VALUE;
   private KeyChanges changes;
   private boolean hasLateChange;
-  private long storedMask;
   private boolean hasUnstoredState;
   private @Nullable PartitionMover mover;
 
@@ -84,15 +142,29 @@ public final class SnapshotLayers {
     this.rawStore = rawStore;
     this.shardId = shardId;
     this.maxTimestamp = maxTimestamp;
-    byte[] bytes = store.get(encodeStateKey(shardId));
-    if (bytes != null) {
-      State state = CODEC.decode(bytes);
-      catalog = state.catalog();
-      layers.addAll(state.layers());
-    }
-    storedMask = computeMask(layers.stream());
+    State state = readState();
+    catalog = state.catalog();
+    layers.addAll(state.layers());
     updateTimestamps();
     changes = new KeyChanges(passedTimestamp);
+  }
+
+  private State readState() {
+    byte[] bytes = store.get(encodeStateKey(shardId));
+    return bytes == null ? new State(SnapshotCatalog.EMPTY, List.of()) : CODEC.decode(bytes);
+  }
+
+  /**
+   * Returns whether a layer at {@code timestamp} lacks values. Any thread may call it. A reader
+   * must ask after it has opened its view.
+   */
+  public boolean isLost(long timestamp) {
+    long maxLostTimestamp = lostTimestamp.get();
+    return maxLostTimestamp != StoredValues.NO_STAMP && timestamp <= maxLostTimestamp;
+  }
+
+  public boolean hasScanLayer(long timestamp) {
+    return streamKeptLayers().anyMatch(layer -> !layer.isNamed() && layer.timestamp() == timestamp);
   }
 
   public SnapshotCatalog getCatalog() {
@@ -110,7 +182,7 @@ public final class SnapshotLayers {
 
   public @Nullable Layer findNamedLayer(long timestamp) {
     return listNamedLayers().stream()
-        .filter(layer -> layer.timestamp() == timestamp)
+        .filter(layer -> layer.timestamp() == timestamp && !isLost(timestamp))
         .findAny()
         .orElse(null);
   }
@@ -154,6 +226,9 @@ public final class SnapshotLayers {
    * Every commit at or before {@code timestamp} must be applied.
    */
   public boolean tryAddScanLayer(long timestamp) {
+    if (isLost(timestamp)) {
+      return false;
+    }
     for (Layer layer : layers) {
       if (layer.timestamp() == timestamp && !layer.isDropped()) {
         return !layer.isNamed();
@@ -325,22 +400,14 @@ public final class SnapshotLayers {
     List<Layer> remaining =
         layers.stream().filter(layer -> !hasPartition(started.deletedMask, layer)).toList();
     State state = new State(catalog, remaining);
-    long previousMask = storedMask;
-    storedMask = computeMask(remaining.stream());
     hasUnstoredState = false;
     return writer -> {
       started.addedBytes = new long[StoreKeys.ALL_PARTITION_COUNT];
       NavigableMap<Integer, LayerWriter> writers = new TreeMap<>();
+      BoundedOutput output = new BoundedOutput(writer);
       layersBySlot.forEach(
           (slot, slotLayers) ->
-              writers.put(
-                  slot,
-                  new LayerWriter(
-                      store,
-                      writer,
-                      slotLayers,
-                      slot == 0 ? previousMask : 0,
-                      started.addedBytes)));
+              writers.put(slot, new LayerWriter(store, output, slotLayers, started.addedBytes)));
       LayerWriter ownWriter = writers.firstEntry().getValue();
       if (started.mover != null) {
         started.nextMover = started.mover.runStep(store, rawStore, ownWriter, range, expiryMask);
@@ -390,6 +457,7 @@ public final class SnapshotLayers {
     layers.replaceAll(
         layer ->
             layer.withStoredBytes(layer.storedBytes() + written.addedBytes[layer.partition()]));
+    streamKeptLayers().filter(layer -> isLost(layer.timestamp())).toList().forEach(this::dropLayer);
     if (written.mover != null) {
       mover = written.nextMover;
       movedMask = mover == null ? 1L << written.mover.partition() : 0;
@@ -433,8 +501,14 @@ public final class SnapshotLayers {
     return maskedLayers.mapToLong(layer -> 1L << layer.partition()).sum();
   }
 
-  private static void writeState(StoreWriter writer, int targetShardId, State state) {
-    writer.put(encodeStateKey(targetShardId), CODEC.encode(state));
+  /** Follows the checkpoint's values. */
+  private void writeState(StoreWriter writer, int targetShardId, State state) {
+    List<Layer> storedLayers =
+        state.layers().stream()
+            .map(layer -> isLost(layer.timestamp()) ? layer.markDropped() : layer)
+            .toList();
+    writer.put(
+        encodeStateKey(targetShardId), CODEC.encode(new State(state.catalog(), storedLayers)));
   }
 
   private static byte[] encodeStateKey(int targetShardId) {

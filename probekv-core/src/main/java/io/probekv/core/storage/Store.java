@@ -78,4 +78,9 @@ public interface Store {
   default long getFreeDiskBytes() {
     return Long.MAX_VALUE;
   }
+
+  /** Returns the part of that space which can be filled before the server refuses writes. */
+  default long getSpareDiskBytes() {
+    return getFreeDiskBytes();
+  }
 }

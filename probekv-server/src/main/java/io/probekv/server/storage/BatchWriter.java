@@ -164,7 +164,9 @@ final class BatchWriter {
 
     @Override
     public void deleteRange(KeyRange range) {
-      if (range.start()[0] != StoreKeys.METADATA_PREFIX && !range.isEmpty()) {
+      if (range.start()[0] != StoreKeys.METADATA_PREFIX
+          && !range.isEmpty()
+          && !RangeReclaimer.shouldReclaim(range)) {
         deletedBytes += database.getFileSet().estimateFileBytes(range);
       }
       target.deleteRange(range);

@@ -74,16 +74,22 @@ final class BoundedMerge {
       boolean fits = smallest.maxOutputBytes() <= planner.computeMaxOutputBytes();
       if (smallest.maxOutputBytes() > stepBytes) {
         List<SortedRun> runs = merge.listRemainingRuns(planner.runs());
-        if (tryStartPart(runs, planner)) {
+        List<TableFile> files = divider.listUncoveredFiles(smallest.files(), oldestSequence);
+        MergeStep division =
+            countRunsWithin(runs, 2 * stepBytes) >= 2
+                ? null
+                : divider.planCheapDivision(merge, files, planner);
+        if (division == null && tryStartPart(runs, planner)) {
           continue;
         }
-        if (!fits && runs.get(0).level() == 0 && runs.get(runs.size() - 1).level() > 0) {
-          hasSkippedInput = true;
-          merge.removeLevelZero();
-          divider.removeDeletion();
+        if (division == null
+            && !fits
+            && runs.get(0).level() == 0
+            && runs.get(runs.size() - 1).level() > 0) {
+          skipLevelZero();
           continue;
         }
-        MergeStep division = divider.planDivision(merge, smallest.files(), planner, !fits);
+        division = division != null ? division : divider.planDivision(merge, files, planner);
         if (division != null) {
           runningSelection = null;
           return division;
@@ -91,7 +97,12 @@ final class BoundedMerge {
       }
       if (fits) {
         // A step that is hardly larger than the smallest would mostly rewrite the previous output.
-        long limitBytes = Math.max(stepBytes, 2 * Math.min(stepBytes, smallest.maxOutputBytes()));
+        long limitBytes =
+            Math.min(
+                planner.computeMaxOutputBytes(),
+                Math.max(
+                    stepBytes,
+                    smallest.maxOutputBytes() + Math.min(stepBytes, smallest.maxOutputBytes())));
         return startStep(
             Objects.requireNonNull(selectStep(planner, limitBytes, oldestSequence)), planner);
       }
@@ -117,7 +128,9 @@ final class BoundedMerge {
 
   private @Nullable Selection selectStep(MergePlanner planner, long maxBytes, long oldestSequence) {
     return merge.selectStep(
-        planner.runs(), maxBytes, files -> divider.boundOutputBytes(files, oldestSequence));
+        planner.runs(),
+        maxBytes,
+        files -> SortedRun.sumFileSizes(divider.listUncoveredFiles(files, oldestSequence)));
   }
 
   private MergeStep startStep(Selection selection, MergePlanner planner) {
@@ -203,11 +216,15 @@ final class BoundedMerge {
     if (!completed.steps().hasSkippedInput) {
       merge.completePart(completed.steps().merge, completed.runs());
     } else if (completed.runs().get(0).level() == 0) {
-      hasSkippedInput = true;
-      merge.removeLevelZero();
-      divider.removeDeletion();
+      skipLevelZero();
     } else {
       remainingPartCount = 0;
     }
+  }
+
+  private void skipLevelZero() {
+    hasSkippedInput = true;
+    merge.removeLevelZero();
+    divider.removeDeletion();
   }
 }

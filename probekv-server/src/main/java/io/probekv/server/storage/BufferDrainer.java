@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /**
  * Moves batches from the {@link WriteBuffer} to RocksDB: a large group as a sorted run, and a small
@@ -46,21 +47,27 @@ final class BufferDrainer {
   private final RocksDatabase database;
   private final WriteBatchEncoder encoder;
   private final RunInstaller installer;
+  private final LongPredicate allowsWrite;
   private final Consumer<KeyRange> onRangeDeleted;
   private double runShare = drawRunShare();
   private long dueBatchCount;
   private long runStartNanos;
   private long pacedDurationNanos;
 
-  /** {@code onRangeDeleted} receives the ranges to reclaim, once RocksDB has their deletion. */
+  /**
+   * @param allowsWrite returns false while that many bytes must wait
+   * @param onRangeDeleted receives the ranges to reclaim, once RocksDB has their deletion
+   */
   BufferDrainer(
       WriteBuffer buffer,
       RocksDatabase database,
       RunInstaller installer,
+      LongPredicate allowsWrite,
       Consumer<KeyRange> onRangeDeleted) {
     this.buffer = buffer;
     this.database = database;
     this.installer = installer;
+    this.allowsWrite = allowsWrite;
     this.onRangeDeleted = onRangeDeleted;
     encoder = database.createEncoder(() -> {});
   }
@@ -79,6 +86,9 @@ final class BufferDrainer {
       runShare = drawRunShare();
     }
     List<BufferedBatch> group = buffer.listNextGroup();
+    if (!allowsWrite.test(BufferedBatch.sumBytes(group))) {
+      return Result.IDLE;
+    }
     if (computeShare(group) < MIN_FILE_SHARE) {
       return writeToMemtable(group);
     }

@@ -6,12 +6,12 @@ import java.io.File;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,7 +83,13 @@ final class Compactor implements AutoCloseable {
 
   /** The deletion of {@code range} is in the table files, at or before {@code maxSequence}. */
   private record Reclaim(
-      KeyRange range, @Nullable RangeDeletion deletion, long maxSequence, Runnable onReclaimed) {}
+      KeyRange range, @Nullable RangeDeletion deletion, long maxSequence, Runnable onReclaimed) {
+    boolean isRepeatedBy(Reclaim other) {
+      return maxSequence == other.maxSequence
+          && Arrays.equals(range.start(), other.range.start())
+          && Arrays.equals(range.end(), other.range.end());
+    }
+  }
 
   private static final class Job {
     final Purpose purpose;
@@ -122,6 +128,7 @@ final class Compactor implements AutoCloseable {
   private volatile int runCount;
   private volatile long pendingBytes;
   private volatile boolean isOverloaded;
+  private volatile boolean isFreeingSpace;
 
   /** Measuring the garbage reads the whole store, for which a full disk does not wait. */
   private boolean isGarbageUnknown = true;
@@ -175,13 +182,27 @@ final class Compactor implements AutoCloseable {
    */
   void reclaimRange(KeyRange range, long sequence, Runnable onReclaimed) {
     RangeDeletion deletion = sequence == 0 ? null : new RangeDeletion(range, sequence);
-    Reclaim reclaim = new Reclaim(range, deletion, database.getLatestSequence(), onReclaimed);
-    thread.execute(() -> reclaims.add(reclaim));
+    long maxSequence = sequence == 0 ? database.getLatestSequence() : sequence;
+    Reclaim reclaim = new Reclaim(range, deletion, maxSequence, onReclaimed);
+    thread.execute(
+        () -> {
+          if (reclaims.stream().noneMatch(reclaim::isRepeatedBy)) {
+            reclaims.add(reclaim);
+          }
+        });
   }
 
   /** Returns whether writes must wait, so that the runs stay few and merges keep some space. */
   boolean isOverloaded() {
-    return isOverloaded;
+    return isOverloaded || !allowsWrite(0);
+  }
+
+  /**
+   * Returns false if {@code byteCount} must wait for a merge, which needs that space to free more.
+   */
+  boolean allowsWrite(long byteCount) {
+    return !isFreeingSpace
+        || diskSpace.getFreeBytes() - byteCount >= diskSpace.getReserveBytes() * 3 / 4;
   }
 
   int getRunCount() {
@@ -224,18 +245,16 @@ final class Compactor implements AutoCloseable {
         && (!skipsTiers || runCount >= EXPECTED_RUN_COUNT)) {
       startTierMergeIfDue(createPlanner(), Math.min(1, urgency));
     }
-    pendingBytes = sumRemainingBytes(planner, job -> true);
-    long freeingBytes = sumRemainingBytes(planner, job -> job.purpose != Purpose.TIER);
-    spaceUrgency = freeingBytes == 0 ? 0 : computeSpaceUrgency(planner);
+    pendingBytes = sumRemainingBytes(planner);
+    isFreeingSpace = isWaiting || jobs.stream().anyMatch(job -> job.purpose != Purpose.TIER);
+    spaceUrgency = isFreeingSpace ? computeSpaceUrgency(planner) : 0;
     // A few runs too many are normal while a merge of all runs is in progress.
     database
         .getLimiter()
         .updateLimit(
             Math.max(spaceUrgency, urgency * Math.min(1, urgency)),
             diskSpace.isLow() ? 0 : planner.computeSpareBytes() / 4);
-    isOverloaded =
-        (runCount >= MAX_RUN_COUNT && !jobs.isEmpty())
-            || (freeingBytes > 0 && diskSpace.getFreeBytes() < diskSpace.getReserveBytes() / 2);
+    isOverloaded = runCount >= MAX_RUN_COUNT && !jobs.isEmpty();
     return false;
   }
 
@@ -247,9 +266,8 @@ final class Compactor implements AutoCloseable {
         BackgroundWriteLimiter.computeUrgency(2 * SortedRun.sumSizes(planner.runs()) / spareBytes));
   }
 
-  private long sumRemainingBytes(MergePlanner planner, Predicate<Job> filter) {
+  private long sumRemainingBytes(MergePlanner planner) {
     return jobs.stream()
-        .filter(filter)
         .mapToLong(
             job -> SortedRun.sumSizes(job.steps.getMerge().listRemainingRuns(planner.runs())))
         .sum();
@@ -273,10 +291,15 @@ final class Compactor implements AutoCloseable {
       return;
     }
     double factor = database.getLimiter().isIdle() ? IDLE_GROWTH_FACTOR : growthFactor;
+    long excludedSequence =
+        isSpaceShort(planner) && runCount < URGENT_RUN_COUNT
+            ? reclaims.stream().mapToLong(Reclaim::maxSequence).max().orElse(-1)
+            : -1;
     RunMerge merge =
         planner.planTierMerge(
             factor + urgency * (URGENT_GROWTH_FACTOR - factor),
-            jobs.stream().map(job -> job.steps.getMerge()).toList());
+            jobs.stream().map(job -> job.steps.getMerge()).toList(),
+            excludedSequence);
     if (merge != null) {
       growthFactor = drawGrowthFactor();
       startJob(new Job(Purpose.TIER, new BoundedMerge(merge, null), () -> {}));
@@ -293,7 +316,7 @@ final class Compactor implements AutoCloseable {
     Purpose purpose = reclaim != null ? Purpose.RECLAIM : Purpose.GARBAGE;
     if (!jobs.isEmpty()) {
       boolean shouldCancel =
-          planner.computeSpareBytes() < SortedRun.sumSizes(planner.runs())
+          isSpaceShort(planner)
               && jobs.stream().allMatch(job -> job.purpose.compareTo(purpose) < 0);
       jobs.forEach(job -> job.isCancelled |= shouldCancel);
       return shouldCancel;
@@ -301,12 +324,8 @@ final class Compactor implements AutoCloseable {
     if (reclaim != null) {
       // One that cannot be completed must not block the others.
       reclaims.add(reclaims.remove());
-      RunMerge merge = planner.planFullMerge(reclaim.range());
-      startJob(
-          new Job(
-              purpose,
-              new BoundedMerge(merge, reclaim.deletion()),
-              () -> completeReclaim(reclaim)));
+      RunMerge merge = planner.planFullMerge(reclaim.range(), reclaim.maxSequence());
+      startFullMerge(purpose, merge, reclaim.deletion(), () -> completeReclaim(reclaim));
       return false;
     }
     nextFullMergeNanos = System.nanoTime() + MIN_FULL_MERGE_INTERVAL.toNanos();
@@ -318,10 +337,25 @@ final class Compactor implements AutoCloseable {
           isGarbageUnknown = false;
           garbage.completeFullMerge(mark);
         };
-    startJob(
-        new Job(
-            purpose, new BoundedMerge(planner.planFullMerge(RunMerge.ALL_KEYS), null), onComplete));
+    startFullMerge(
+        purpose, planner.planFullMerge(RunMerge.ALL_KEYS, Long.MAX_VALUE), null, onComplete);
     return false;
+  }
+
+  private void startFullMerge(
+      Purpose purpose,
+      @Nullable RunMerge merge,
+      @Nullable RangeDeletion deletion,
+      Runnable onComplete) {
+    if (merge == null) {
+      onComplete.run();
+    } else {
+      startJob(new Job(purpose, new BoundedMerge(merge, deletion), onComplete));
+    }
+  }
+
+  private static boolean isSpaceShort(MergePlanner planner) {
+    return planner.computeSpareBytes() < SortedRun.sumSizes(planner.runs());
   }
 
   /** Completes the reclaims that would free nothing, and returns the first other one. */
@@ -400,7 +434,9 @@ final class Compactor implements AutoCloseable {
     }
     long droppedBytes = Math.max(0, inputBytes - outputBytes);
     job.droppedBytes += droppedBytes;
-    garbage.recordDroppedBytes(droppedBytes);
+    if (job.purpose != Purpose.RECLAIM) {
+      garbage.recordDroppedBytes(droppedBytes);
+    }
     job.steps.completeStep(step, outputs.stream().map(File::getName).toList());
     if (job.isCancelled) {
       jobs.remove(job);

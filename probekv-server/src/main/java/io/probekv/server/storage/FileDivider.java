@@ -51,15 +51,14 @@ final class FileDivider {
     deletion = null;
   }
 
-  /** Returns the size of those {@code files} that no known range deletion covers. */
-  long boundOutputBytes(List<TableFile> files, long oldestSequence) {
+  /** Returns those {@code files} that no known range deletion covers. */
+  List<TableFile> listUncoveredFiles(List<TableFile> files, long oldestSequence) {
     List<RangeDeletion> deletions = listDeletions(files, oldestSequence);
-    long sizeBytes = 0;
-    for (TableFile file : files) {
-      boolean isCovered = deletions.stream().anyMatch(known -> known.coversFile(file));
-      sizeBytes += isCovered ? 0 : file.sizeBytes();
-    }
-    return sizeBytes;
+    return deletions.isEmpty()
+        ? files
+        : files.stream()
+            .filter(file -> deletions.stream().noneMatch(known -> known.coversFile(file)))
+            .toList();
   }
 
   private List<RangeDeletion> listDeletions(List<TableFile> files, long oldestSequence) {
@@ -86,17 +85,43 @@ final class FileDivider {
   }
 
   /**
-   * Returns the division of the file among {@code stepFiles} that spans the most bytes, or null.
-   *
-   * @param isRequired whether the step cannot run otherwise. Only then does it rewrite the oldest
-   *     run, or give entries a file each.
+   * Returns the division of a small file that alone spans most of the uncovered {@code stepFiles},
+   * as one with many range deletions does, or null.
+   */
+  @Nullable MergeStep planCheapDivision(
+      RunMerge merge, List<TableFile> stepFiles, MergePlanner planner) {
+    if (merge.getTopLevel() == 0) {
+      return null;
+    }
+    long minSpanBytes = SortedRun.sumFileSizes(stepFiles) / 2;
+    return planWidestDivision(
+        merge, stepFiles, planner, minSpanBytes, planner.computeStepBytes() / PIECES_PER_STEP);
+  }
+
+  /**
+   * Returns the division of the file that spans most of the uncovered {@code stepFiles}, or null.
    */
   @Nullable MergeStep planDivision(
-      RunMerge merge, List<TableFile> stepFiles, MergePlanner planner, boolean isRequired) {
+      RunMerge merge, List<TableFile> stepFiles, MergePlanner planner) {
+    // A narrower file is not what makes the step large.
+    long runCount = planner.runs().stream().filter(merge::includesRun).count();
+    long minSpanBytes = SortedRun.sumFileSizes(stepFiles) / (PIECES_PER_STEP * runCount);
+    return planWidestDivision(
+        merge, stepFiles, planner, minSpanBytes, planner.computeMaxOutputBytes());
+  }
+
+  private @Nullable MergeStep planWidestDivision(
+      RunMerge merge,
+      List<TableFile> stepFiles,
+      MergePlanner planner,
+      long minSpanBytes,
+      long maxOutputBytes) {
     List<SortedRun> runs = planner.runs().stream().filter(merge::includesRun).toList();
     Set<TableFile> candidates = new HashSet<>(stepFiles);
     long pieceSpanBytes = Math.max(1, planner.computeStepBytes() / PIECES_PER_STEP);
-    long maxSpanBytes = pieceSpanBytes;
+    long maxSpanBytes = Math.max(pieceSpanBytes, minSpanBytes);
+    // Only such a step justifies rewriting the oldest run twice, or a file for each entry.
+    boolean isRequired = SortedRun.sumFileSizes(stepFiles) > 2 * planner.computeStepBytes();
     MergeStep widest = null;
     for (SortedRun run : runs.subList(0, runs.size() - (isRequired ? 0 : 1))) {
       for (TableFile file : run.files()) {
@@ -110,7 +135,7 @@ final class FileDivider {
             spanBytes <= maxSpanBytes
                 ? null
                 : createDivision(run, file, spanBytes / pieceSpanBytes + 1, isRequired);
-        if (division != null && division.maxOutputBytes() <= planner.computeMaxOutputBytes()) {
+        if (division != null && division.maxOutputBytes() <= maxOutputBytes) {
           widest = division;
           maxSpanBytes = spanBytes;
         }

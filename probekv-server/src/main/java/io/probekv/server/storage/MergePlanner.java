@@ -76,12 +76,15 @@ record MergePlanner(List<SortedRun> runs, int maxLevel, long freeDiskBytes, long
    * rewritten once for each such factor by which the store grows.
    *
    * @param activeMerges only runs that are newer than their inputs are considered
+   * @param excludedSequence the runs up to this one are not considered either
    */
-  @Nullable RunMerge planTierMerge(double growthFactor, List<RunMerge> activeMerges) {
+  @Nullable RunMerge planTierMerge(
+      double growthFactor, List<RunMerge> activeMerges, long excludedSequence) {
     int levelLimit =
         activeMerges.stream().mapToInt(RunMerge::getTopLevel).min().orElse(maxLevel + 1);
     int runCount = 0;
-    while (runCount < runs.size() && isNewerThan(runs.get(runCount), levelLimit, activeMerges)) {
+    int maxRunCount = countRunsAfter(excludedSequence);
+    while (runCount < maxRunCount && isNewerThan(runs.get(runCount), levelLimit, activeMerges)) {
       runCount++;
     }
     long[] sizes =
@@ -106,9 +109,19 @@ record MergePlanner(List<SortedRun> runs, int maxLevel, long freeDiskBytes, long
     return null;
   }
 
-  /** Returns a merge of {@code range} in all runs, of which there must be one. */
-  RunMerge planFullMerge(KeyRange range) {
-    return createMerge(0, runs.size(), maxLevel + 1, range);
+  /**
+   * Returns a merge of {@code range} in all runs up to {@code sequence}, or null if there is none.
+   *
+   * <p>If a range deletion is merged with later keys, it ties their files together, and the step
+   * that drops the deleted keys must rewrite them all.
+   */
+  @Nullable RunMerge planFullMerge(KeyRange range, long sequence) {
+    int start = countRunsAfter(sequence);
+    return start == runs.size() ? null : createMerge(start, runs.size(), maxLevel + 1, range);
+  }
+
+  private int countRunsAfter(long sequence) {
+    return (int) runs.stream().takeWhile(run -> !run.reachesBackTo(sequence)).count();
   }
 
   private static boolean isNewerThan(SortedRun run, int levelLimit, List<RunMerge> merges) {

@@ -78,6 +78,7 @@ final class RocksFileSet {
         file.largestKey(),
         file.numEntries(),
         file.numDeletions(),
+        file.smallestSeqno(),
         file.largestSeqno());
   }
 

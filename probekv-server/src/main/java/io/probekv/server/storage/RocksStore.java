@@ -46,6 +46,7 @@ final class RocksStore implements AutoCloseable {
   private final StoreMetrics metrics;
   private final StorageThread thread;
   private final DiskSpace diskSpace;
+  private final int bufferBytes;
   private final ResumeWatchdog watchdog;
   private final ReadThreads readThreads;
   private long nextGarbageReportNanos = System.nanoTime();
@@ -61,6 +62,7 @@ final class RocksStore implements AutoCloseable {
       MeterRegistry meters,
       Consumer<Throwable> onFailure) {
     this.diskSpace = diskSpace;
+    this.bufferBytes = bufferBytes;
     watchdog = new ResumeWatchdog(diskSpace);
     thread = new StorageThread("store-write", onFailure);
     buffer = new WriteBuffer(database::openView);
@@ -76,7 +78,8 @@ final class RocksStore implements AutoCloseable {
         new StoreFlusher(
             database,
             buffer,
-            new BufferDrainer(buffer, database, installer, reclaimer::reclaimRange),
+            new BufferDrainer(
+                buffer, database, installer, compactor::allowsWrite, reclaimer::reclaimRange),
             diskSpace,
             saveDurableSequence,
             onFailure);
@@ -106,6 +109,11 @@ final class RocksStore implements AutoCloseable {
       @Override
       public long getFreeDiskBytes() {
         return diskSpace.getFreeBytes();
+      }
+
+      @Override
+      public long getSpareDiskBytes() {
+        return Math.max(0, diskSpace.getFreeBytes() - diskSpace.getReserveBytes() - bufferBytes);
       }
 
       @Override

@@ -12,6 +12,7 @@ record SortedRun(int level, List<TableFile> files) {
       byte[] largestKey,
       long entryCount,
       long deletionCount,
+      long smallestSequence,
       long largestSequence) {}
 
   /**
@@ -38,6 +39,11 @@ record SortedRun(int level, List<TableFile> files) {
 
   private boolean sharesKeyWithPrevious(int index) {
     return Arrays.equals(files.get(index - 1).largestKey(), files.get(index).smallestKey());
+  }
+
+  /** Returns whether the run may have a change at or before {@code sequence}. */
+  boolean reachesBackTo(long sequence) {
+    return files.stream().anyMatch(file -> file.smallestSequence() <= sequence);
   }
 
   long getSizeBytes() {

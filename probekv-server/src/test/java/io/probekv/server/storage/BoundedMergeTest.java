@@ -152,7 +152,8 @@ final class BoundedMergeTest {
   /** Returns false if the merge has skipped some input. */
   private boolean tryMergeRuns(
       KeyRange range, FileDivider.@Nullable RangeDeletion deletion, long diskBytes) {
-    BoundedMerge merge = new BoundedMerge(createPlanner(diskBytes).planFullMerge(range), deletion);
+    BoundedMerge merge =
+        new BoundedMerge(createPlanner(diskBytes).planFullMerge(range, Long.MAX_VALUE), deletion);
     long maxWrittenBytes = 8 * sumSizes();
     long writtenBytes = 0;
     for (int stepCount = 0; ; stepCount++) {

@@ -43,7 +43,7 @@ final class MergePlannerTest {
     RunMerge first = planTierMerge(runs.subList(8, 16));
 
     RunMerge second =
-        new MergePlanner(runs, MAX_LEVEL, 100 * GIB, 0).planTierMerge(8, List.of(first));
+        new MergePlanner(runs, MAX_LEVEL, 100 * GIB, 0).planTierMerge(8, List.of(first), -1);
 
     assertThat(runs.stream().filter(second::includesRun)).isEqualTo(runs.subList(0, 8));
     assertThat(second.outputLevel).isEqualTo(39);
@@ -55,9 +55,24 @@ final class MergePlannerTest {
     IntStream.range(0, 8).forEach(index -> runs.add(createRun(0, 128 * MIB, 1)));
     runs.add(createRun(1, 100 * GIB, 64));
 
-    assertThat(new MergePlanner(runs, MAX_LEVEL, 2 * GIB, 0).planTierMerge(8, List.of())).isNull();
-    assertThat(new MergePlanner(runs, MAX_LEVEL, 2 * GIB, 0).planTierMerge(4, List.of()))
+    assertThat(new MergePlanner(runs, MAX_LEVEL, 2 * GIB, 0).planTierMerge(8, List.of(), -1))
+        .isNull();
+    assertThat(new MergePlanner(runs, MAX_LEVEL, 2 * GIB, 0).planTierMerge(4, List.of(), -1))
         .isNotNull();
+  }
+
+  @Test
+  void deletedRangeIsNotMergedWithTheKeysThatReplaceIt() {
+    List<SortedRun> runs =
+        IntStream.range(30, 48).mapToObj(level -> createRun(level, 128 * MIB, 1)).toList();
+    MergePlanner planner = new MergePlanner(runs, MAX_LEVEL, 100 * GIB, 0);
+    long sequence = runs.get(10).files().get(0).smallestSequence();
+
+    RunMerge reclaim = planner.planFullMerge(RunMerge.ALL_KEYS, sequence);
+    RunMerge tier = planner.planTierMerge(8, List.of(), sequence);
+
+    assertThat(runs.stream().filter(reclaim::includesRun)).isEqualTo(runs.subList(10, 18));
+    assertThat(runs.stream().filter(tier::includesRun)).isEqualTo(runs.subList(2, 10));
   }
 
   @Test
@@ -66,7 +81,8 @@ final class MergePlannerTest {
     MergePlanner planner =
         new MergePlanner(
             List.of(createRun(45, MIB, 1), createRun(46, GIB, 1), oldest), MAX_LEVEL, 40 * GIB, 0);
-    BoundedMerge merge = new BoundedMerge(planner.planFullMerge(RunMerge.ALL_KEYS), null);
+    BoundedMerge merge =
+        new BoundedMerge(planner.planFullMerge(RunMerge.ALL_KEYS, Long.MAX_VALUE), null);
 
     MergeStep division = merge.planStep(planner, 0);
 
@@ -94,7 +110,7 @@ final class MergePlannerTest {
   }
 
   private static RunMerge planTierMerge(List<SortedRun> runs) {
-    return new MergePlanner(runs, MAX_LEVEL, Long.MAX_VALUE, 0).planTierMerge(8, List.of());
+    return new MergePlanner(runs, MAX_LEVEL, Long.MAX_VALUE, 0).planTierMerge(8, List.of(), -1);
   }
 
   /** The files divide all keys evenly. */
@@ -114,7 +130,8 @@ final class MergePlannerTest {
                             .array(),
                         1,
                         0,
-                        0))
+                        MAX_LEVEL - level,
+                        MAX_LEVEL - level))
             .toList());
   }
 }

@@ -14,12 +14,15 @@ import io.probekv.core.shard.data.ShardData;
 import io.probekv.core.shard.data.ValueTable;
 import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.core.shard.state.ShardState;
+import io.probekv.core.snapshot.Layer;
 import io.probekv.core.snapshot.SnapshotLayers;
+import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.SnapshotTooOldException;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoreView;
+import io.probekv.core.storage.StoreWriter;
 import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Decimals;
 import io.probekv.protocol.Key;
@@ -44,6 +47,7 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -57,6 +61,7 @@ class SnapshotLayersTest {
   private record Commit(long timestamp, Write write) {}
 
   private final Simulator simulator = new Simulator(1);
+  private final SimDisk disk = new SimDisk(simulator);
   private final Store store = openStore();
   private final Map<Key, List<Commit>> commitsByKey = new TreeMap<>();
   private final TreeSet<Long> cutoffTimestamps = new TreeSet<>(List.of(0L));
@@ -66,6 +71,7 @@ class SnapshotLayersTest {
   private int clusterVersion = ClusterVersions.FOURTH;
   private SplittableRandom random = new SplittableRandom(0);
   private int shardId = 1;
+  private boolean hasLargeValues;
   private long now = 100 * SECOND;
   private ShardState state = createState();
 
@@ -79,6 +85,73 @@ class SnapshotLayersTest {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void scansShareTheLayersOfNamedSnapshots(long seed) {
     runRandomSteps(seed, this::changeScans);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {7, 8, 9, 10})
+  void valuesOutsideTheAtomicBatchKeepTheSnapshots(long seed) {
+    hasLargeValues = true;
+    runRandomSteps(seed, this::changeScans);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedValuesStayOutOfTheAtomicBatchAndSurviveACrashBeforeIt(boolean isScan) {
+    List<Key> keys = putDocuments(200);
+    startSnapshot(isScan);
+    writeCheckpoint(writer -> {});
+    if (isScan) {
+      writeBurst();
+    }
+    keys.forEach(key -> applyCommand(createPrepare(++now, new Write.Delete(key), shardId)));
+
+    assertThat(crashBeforeAtomicBatch()).as("bytes in the atomic batch").isLessThan(20_000);
+
+    assertThat(countLayerValues()).isEqualTo(keys.size());
+    checkSnapshots();
+    assertThat(countLayerValues()).isEqualTo(isScan ? 0 : keys.size());
+    keys.forEach(key -> applyCommit(++now, new Write.Delete(key)));
+    checkSnapshots();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, 4, false",
+    "false, 4, true",
+    "true, 3, false",
+    "true, 3, true",
+    "true, 4, false",
+    "true, 4, true"
+  })
+  void snapshotIsDroppedByTheCheckpointWhoseValuesDoNotFit(
+      boolean isScan, int version, boolean splits) {
+    clusterVersion = version;
+    List<Key> keys = putDocuments(500);
+    startSnapshot(isScan);
+    writeBurst();
+    writeCheckpoint(writer -> {});
+    Layer layer = isScan ? null : state.getData().getLayers().listNamedLayers().get(0);
+    disk.setFreeBytes(6 << 20);
+    keys.forEach(key -> applyCommit(++now, new Write.Delete(key)));
+
+    writeBatch(state.takeCheckpoint());
+
+    assertThat(countLayerValues() + countPrivateValues()).isLessThan(210);
+    if (splits) {
+      StoreBatch child = state.applySplit(new ShardCommand.Split(Key.SLOT_COUNT / 2, shardId + 1));
+      state.onCheckpointWritten();
+      writeCheckpoint(child);
+      shardId++;
+    } else if (isScan) {
+      assertThat(state.getData().getReplacedValues().pinRetained(scans.get(0))).isNull();
+    } else {
+      assertThat(state.getData().pinLayer(layer)).isNull();
+    }
+    reopenState();
+    assertThat(state.getData().getLayers().listNamedLayers()).isEmpty();
+    assertThat(state.getData().getRetainedSnapshots().listSnapshots()).isEmpty();
+    writeCheckpoint(writer -> {});
+    assertThat(countLayerValues() + countPrivateValues()).isZero();
   }
 
   @Test
@@ -387,6 +460,62 @@ class SnapshotLayersTest {
     }
   }
 
+  private void startSnapshot(boolean isScan) {
+    if (isScan) {
+      startScan(++now);
+    } else {
+      addSnapshot(++now);
+    }
+    now += 2 * MAX_DELAY_MICROS;
+  }
+
+  /** Stores {@code keyCount} values of 10,000 bytes. */
+  private List<Key> putDocuments(int keyCount) {
+    List<Key> keys = IntStream.range(0, keyCount).mapToObj(i -> Key.of("document:" + i)).toList();
+    keys.forEach(key -> applyCommit(++now, new Write.Put(key, formatLargeValue(now, 10_000), 0)));
+    writeCheckpoint(writer -> {});
+    return keys;
+  }
+
+  private static byte[] formatLargeValue(long number, int length) {
+    String digits = Long.toString(number);
+    return (digits + "x".repeat(length - digits.length())).getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** Stores only the separate puts of a checkpoint, and returns the size of its other values. */
+  private long crashBeforeAtomicBatch() {
+    StoreBatch changes = state.takeCheckpoint();
+    long[] atomicBytes = {0};
+    writeBatch(
+        writer ->
+            changes.writeTo(
+                new StoreWriter() {
+                  @Override
+                  public void put(
+                      byte[] key,
+                      int keyOffset,
+                      int keyLength,
+                      byte[] value,
+                      int offset,
+                      int length) {
+                    atomicBytes[0] += length;
+                  }
+
+                  @Override
+                  public void putSeparately(byte[] key, byte[] value) {
+                    writer.put(key, value);
+                  }
+
+                  @Override
+                  public void delete(byte[] key) {}
+
+                  @Override
+                  public void deleteRange(KeyRange range) {}
+                }));
+    reopenState();
+    return atomicBytes[0];
+  }
+
   private void putKeys(String prefix, int keyCount) {
     for (int i = 0; i < keyCount; i++) {
       applyCommit(++now, new Write.Put(Key.of(prefix + i), Decimals.formatLong(now), 0));
@@ -401,6 +530,9 @@ class SnapshotLayersTest {
                 ? "counter:" + random.nextInt(8)
                 : "value:" + random.nextInt(kind < 8 ? 60 : 3000));
     byte[] value = Decimals.formatLong(random.nextInt(1_000_000));
+    if (hasLargeValues && kind >= 4 && random.nextBoolean()) {
+      value = formatLargeValue(random.nextInt(1_000_000), 100);
+    }
     Write write;
     if (kind < 4 && random.nextInt(8) > 0) {
       write = new Write.Add(key, random.nextInt(1000), Write.NO_FLOOR);
@@ -633,7 +765,6 @@ class SnapshotLayersTest {
   }
 
   private Store openStore() {
-    SimDisk disk = new SimDisk(simulator);
     disk.open(new SimNetwork(simulator).startProcess(1, 1));
     return disk.getStore(0);
   }

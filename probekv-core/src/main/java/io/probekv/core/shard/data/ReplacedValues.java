@@ -5,6 +5,7 @@ import io.probekv.core.snapshot.KeyChanges;
 import io.probekv.core.snapshot.Layer;
 import io.probekv.core.snapshot.SnapshotLayers;
 import io.probekv.core.storage.Store;
+import io.probekv.core.storage.StoreView;
 import io.probekv.protocol.KeyView;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,7 @@ public final class ReplacedValues {
     this.retainedSnapshots = retainedSnapshots;
     this.layers = layers;
     this.supportsLayers = supportsLayers;
+    retainedSnapshots.attachLayers(layers);
   }
 
   RetainedSnapshots getRetainedSnapshots() {
@@ -56,13 +58,19 @@ public final class ReplacedValues {
   }
 
   /**
-   * Pins a named snapshot. The store must already show every commit at or before it.
+   * Pins a named snapshot. The store must already show every commit at or before it. Returns null
+   * if a checkpoint has just lost it.
    *
    * @param latestCutoff applies if {@code layer} has no cutoff of its own yet
    */
-  PinnedSnapshot pinLayer(Layer layer, ExpiryCutoff latestCutoff) {
+  @Nullable PinnedSnapshot pinLayer(Layer layer, ExpiryCutoff latestCutoff) {
+    StoreView view = store.openView();
+    if (layers.isLost(layer.timestamp())) {
+      view.close();
+      return null;
+    }
     return new PinnedSnapshot(
-        store.openView(),
+        view,
         appendLayers(new ArrayList<>(), layer.timestamp()),
         Objects.requireNonNullElse(layer.cutoff(), latestCutoff));
   }
@@ -72,12 +80,16 @@ public final class ReplacedValues {
    * Returns null if it has been dropped.
    */
   public @Nullable PinnedSnapshot pinRetained(RetainedSnapshot snapshot) {
+    StoreView view = store.openView();
+    // The view may show a checkpoint whose completion has not reached the loop.
+    retainedSnapshots.dropLostSnapshots();
     EarlierValues values = retainedSnapshots.findPrivateValues(snapshot);
     if (values == null) {
+      view.close();
       return null;
     }
     return new PinnedSnapshot(
-        store.openView(),
+        view,
         retainedSnapshots.hasLayer(snapshot)
             ? appendLayers(new ArrayList<>(List.of(values)), snapshot.timestamp())
             : values,

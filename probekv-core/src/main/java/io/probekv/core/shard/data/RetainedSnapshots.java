@@ -1,6 +1,8 @@
 package io.probekv.core.shard.data;
 
 import io.probekv.core.expiry.ExpiryCutoff;
+import io.probekv.core.snapshot.CopyBudget;
+import io.probekv.core.snapshot.SnapshotLayers;
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.Store;
 import io.probekv.core.storage.StoreBatch;
@@ -20,8 +22,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +87,10 @@ public final class RetainedSnapshots {
     Map<Key, PendingValue> pendingValues = new HashMap<>();
 
     /** The store's writer adds to it. */
-    final AtomicLong storedBytes = new AtomicLong();
+    AtomicLong storedBytes = new AtomicLong();
+
+    /** The store's writer sets it if the disk has no space for a value. A fork shares it. */
+    AtomicBoolean lacksValues = new AtomicBoolean();
 
     /** Whether the layer at its timestamp has the values that further writes replace. */
     boolean hasLayer;
@@ -100,6 +107,15 @@ public final class RetainedSnapshots {
     Entry(RetainedSnapshot snapshot) {
       this.snapshot = snapshot;
     }
+
+    /** Returns a copy with {@code part} of the snapshot, which the store's writer may read. */
+    Entry copyEntry(RetainedSnapshot part, Map<Key, PendingValue> values) {
+      Entry copy = new Entry(part);
+      copy.pendingValues = values;
+      copy.lacksValues = lacksValues;
+      copy.hasLayer = hasLayer;
+      return copy;
+    }
   }
 
   private final Store store;
@@ -107,6 +123,7 @@ public final class RetainedSnapshots {
   private final String directory;
   private final List<Entry> entries = new ArrayList<>();
   private final List<KeyRange> droppedRanges = new ArrayList<>();
+  private LongPredicate isLayerLost = timestamp -> false;
   private boolean hasStoredMetadata;
 
   /** False only if every entry has a layer. */
@@ -128,6 +145,26 @@ public final class RetainedSnapshots {
         entries.add(entry);
       }
     }
+  }
+
+  /** Drops the snapshots whose layer {@code layers} lacks, now and after each later loss. */
+  void attachLayers(SnapshotLayers layers) {
+    isLayerLost = layers::isLost;
+    dropSnapshotsIf(entry -> entry.hasLayer && !layers.hasScanLayer(entry.snapshot.timestamp()));
+  }
+
+  /** Drops the snapshots for whose values a checkpoint had no disk space. */
+  void dropLostSnapshots() {
+    dropSnapshotsIf(this::isLost);
+  }
+
+  private void dropSnapshotsIf(Predicate<Entry> condition) {
+    entries.stream().filter(condition).toList().forEach(entry -> dropSnapshot(entry.snapshot.id()));
+  }
+
+  private boolean isLost(Entry entry) {
+    return entry.lacksValues.get()
+        || (entry.hasLayer && isLayerLost.test(entry.snapshot.timestamp()));
   }
 
   public boolean isEmpty() {
@@ -291,24 +328,25 @@ public final class RetainedSnapshots {
 
   /** Returns the changes since the last checkpoint, for the same batch as the changed keys. */
   StoreBatch takeCheckpoint() {
-    List<StoreBatch> batches = new ArrayList<>();
-    droppedRanges.forEach(range -> batches.add(writer -> store.deleteIfPresent(writer, range)));
+    List<KeyRange> deletedRanges = List.copyOf(droppedRanges);
     droppedRanges.clear();
+    List<Entry> copies = new ArrayList<>();
     for (Entry entry : entries) {
-      Map<Key, PendingValue> pendingValues = entry.pendingValues;
-      RetainedSnapshot snapshot = entry.snapshot;
+      Entry copy = entry.copyEntry(entry.snapshot, entry.pendingValues);
+      copy.storedBytes = entry.storedBytes;
+      copies.add(copy);
       entry.pendingValues = new HashMap<>();
-      batches.add(
-          writer ->
-              entry.storedBytes.addAndGet(
-                  writePendingValues(writer, shardId, snapshot, pendingValues)));
     }
-    if (hasStoredMetadata || !entries.isEmpty()) {
-      Metadata metadata = Metadata.fromEntries(entries);
-      batches.add(writer -> writeMetadata(writer, shardId, metadata));
-    }
+    boolean needsMetadata = hasStoredMetadata || !entries.isEmpty();
     hasStoredMetadata = !entries.isEmpty();
-    return writer -> batches.forEach(batch -> batch.writeTo(writer));
+    return writer -> {
+      deletedRanges.forEach(range -> store.deleteIfPresent(writer, range));
+      if (needsMetadata) {
+        CopyBudget budget = new CopyBudget(store);
+        copies.forEach(copy -> writePendingValues(writer, shardId, copy, budget));
+        writeMetadata(writer, shardId, copies);
+      }
+    };
   }
 
   /**
@@ -319,10 +357,10 @@ public final class RetainedSnapshots {
     List<Entry> forks = new ArrayList<>();
     for (Entry entry : List.copyOf(entries)) {
       if (entry.snapshot.endSlot() > splitSlot && entry.snapshot.cutoff() != null) {
-        Entry fork = new Entry(entry.snapshot.limitSlots(splitSlot, Key.SLOT_COUNT));
-        fork.pendingValues.putAll(entry.pendingValues);
-        fork.hasLayer = entry.hasLayer;
-        forks.add(fork);
+        forks.add(
+            entry.copyEntry(
+                entry.snapshot.limitSlots(splitSlot, Key.SLOT_COUNT),
+                new HashMap<>(entry.pendingValues)));
       }
       entry.snapshot = entry.snapshot.limitSlots(0, splitSlot);
       if (entry.snapshot.firstSlot() >= splitSlot) {
@@ -330,71 +368,89 @@ public final class RetainedSnapshots {
       }
     }
     return writer -> {
+      CopyBudget budget = new CopyBudget(store);
       List<Entry> keptForks = new ArrayList<>();
       for (Entry fork : forks) {
-        long copiedBytes = copyStoredValues(writer, childShardId, fork.snapshot);
-        if (copiedBytes > MAX_FORKED_BYTES) {
-          writer.deleteRange(getRange(childShardId, fork.snapshot));
-        } else {
-          fork.storedBytes.set(
-              copiedBytes
-                  + writePendingValues(writer, childShardId, fork.snapshot, fork.pendingValues));
+        if (tryCopyStoredValues(writer, childShardId, fork, budget)) {
+          writePendingValues(writer, childShardId, fork, budget);
           keptForks.add(fork);
+        } else {
+          writer.deleteRange(getRange(childShardId, fork.snapshot));
         }
       }
-      writeMetadata(writer, childShardId, Metadata.fromEntries(keptForks));
+      writeMetadata(writer, childShardId, keptForks);
     };
   }
 
-  /** Runs on the store's writer, and returns the bytes written. */
-  private long writePendingValues(
-      StoreWriter writer,
-      int targetShardId,
-      RetainedSnapshot snapshot,
-      Map<Key, PendingValue> pendingValues) {
-    EarlierValues.Stored source = getValues(shardId, snapshot);
-    EarlierValues.Stored target = getValues(targetShardId, snapshot);
-    long writtenBytes = 0;
-    for (Map.Entry<Key, PendingValue> entry : new TreeMap<>(pendingValues).entrySet()) {
-      byte[] storeKey = StoreKeys.encodeDataKey(entry.getKey());
-      PendingValue pending = entry.getValue();
-      if (snapshot.hasSlot(entry.getKey().getSlot())
+  /** Runs on the store's writer. */
+  private void writePendingValues(
+      StoreWriter writer, int targetShardId, Entry entry, CopyBudget budget) {
+    EarlierValues.Stored source = getValues(shardId, entry.snapshot);
+    EarlierValues.Stored target = getValues(targetShardId, entry.snapshot);
+    for (Map.Entry<Key, PendingValue> change : new TreeMap<>(entry.pendingValues).entrySet()) {
+      if (isLost(entry)) {
+        return;
+      }
+      byte[] storeKey = StoreKeys.encodeDataKey(change.getKey());
+      PendingValue pending = change.getValue();
+      if (entry.snapshot.hasSlot(change.getKey().getSlot())
           && (pending.replacesStored() || store.get(source.encodeKey(storeKey)) == null)) {
-        byte[] key = target.encodeKey(storeKey);
         byte[] value = pending.value() != null ? pending.value() : encodeValue(store.get(storeKey));
-        // No limit bounds these, and they stay right if a crash makes the replica replay its log.
-        writer.putSeparately(key, value);
-        writtenBytes += key.length + value.length;
+        if (!tryPutValue(writer, entry, target.encodeKey(storeKey), value, budget)) {
+          entry.lacksValues.set(true);
+        }
       }
     }
-    return writtenBytes;
   }
 
-  /** Runs on the store's writer, and returns the bytes written. It stops beyond the limit. */
-  private long copyStoredValues(StoreWriter writer, int targetShardId, RetainedSnapshot snapshot) {
+  /** Runs on the store's writer, and returns false if the values exceed a limit. */
+  private boolean tryCopyStoredValues(
+      StoreWriter writer, int targetShardId, Entry fork, CopyBudget budget) {
+    RetainedSnapshot snapshot = fork.snapshot;
     EarlierValues.Stored target = getValues(targetShardId, snapshot);
-    long writtenBytes = 0;
+    fork.storedBytes.set(0);
     try (StoreView view = store.openView()) {
       KeyRange range = StoreKeys.getDataRange(snapshot.firstSlot(), snapshot.endSlot());
-      while (!range.isEmpty() && writtenBytes <= MAX_FORKED_BYTES) {
+      while (!range.isEmpty()) {
         EarlierValues.Window window =
             getValues(shardId, snapshot).readWindow(view, range, false, Integer.MAX_VALUE);
         for (Map.Entry<byte[], byte[]> entry : window.values().entrySet()) {
-          byte[] key = target.encodeKey(entry.getKey());
-          writer.putSeparately(key, entry.getValue());
-          writtenBytes += key.length + entry.getValue().length;
+          if (!tryPutValue(writer, fork, target.encodeKey(entry.getKey()), entry.getValue(), budget)
+              || fork.storedBytes.get() > MAX_FORKED_BYTES) {
+            return false;
+          }
         }
         range = range.withMinStart(window.range().end());
       }
     }
-    return writtenBytes;
+    return true;
   }
 
-  private void writeMetadata(StoreWriter writer, int targetShardId, Metadata metadata) {
-    if (metadata.snapshots().isEmpty()) {
+  private static boolean tryPutValue(
+      StoreWriter writer, Entry entry, byte[] key, byte[] value, CopyBudget budget) {
+    if (!budget.tryCharge(key.length + value.length)) {
+      return false;
+    }
+    // It stays right if a crash makes the replica replay its log.
+    writer.putSeparately(key, value);
+    entry.storedBytes.addAndGet(key.length + value.length);
+    return true;
+  }
+
+  /** Follows the values of {@code writtenEntries} and of the layers, and omits the lost ones. */
+  private void writeMetadata(StoreWriter writer, int targetShardId, List<Entry> writtenEntries) {
+    List<Entry> keptEntries = new ArrayList<>();
+    for (Entry entry : writtenEntries) {
+      if (isLost(entry)) {
+        writer.deleteRange(getRange(targetShardId, entry.snapshot));
+      } else {
+        keptEntries.add(entry);
+      }
+    }
+    if (keptEntries.isEmpty()) {
       writer.delete(encodeMetadataKey(targetShardId));
     } else {
-      writer.put(encodeMetadataKey(targetShardId), CODEC.encode(metadata));
+      writer.put(encodeMetadataKey(targetShardId), CODEC.encode(Metadata.fromEntries(keptEntries)));
     }
   }
 

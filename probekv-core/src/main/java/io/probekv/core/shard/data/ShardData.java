@@ -371,11 +371,12 @@ public final class ShardData {
 
   public void onCheckpointWritten() {
     firstCheckpointPosition = NO_LIMIT;
+    getRetainedSnapshots().dropLostSnapshots();
     loader.resumeReads();
   }
 
-  /** Pins a named snapshot. The store must already show every commit at or before it. */
-  public PinnedSnapshot pinLayer(Layer layer) {
+  /** See {@link ReplacedValues#pinLayer}. */
+  public @Nullable PinnedSnapshot pinLayer(Layer layer) {
     return replacedValues.pinLayer(layer, expiryHistory.getLatest());
   }
 

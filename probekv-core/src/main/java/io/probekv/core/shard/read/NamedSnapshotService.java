@@ -146,9 +146,12 @@ public final class NamedSnapshotService implements LeaderComponent {
 
   private @Nullable PinnedSnapshot pinSnapshot(SnapshotMessage.Read read, int maxSlot) {
     Layer layer = findLayer(read);
-    return layer != null && context.checkSlot(read, maxSlot)
-        ? context.state.getData().pinLayer(layer)
-        : null;
+    if (layer == null || !context.checkSlot(read, maxSlot)) {
+      return null;
+    }
+    PinnedSnapshot pinned = context.state.getData().pinLayer(layer);
+    // The layer has just been lost, which the second attempt reports.
+    return pinned != null ? pinned : pinSnapshot(read, maxSlot);
   }
 
   /** Returns the layer of the snapshot that {@code read} names, or null after answering it. */
