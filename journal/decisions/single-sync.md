@@ -1,5 +1,7 @@
 # A replicated commit syncs once
 
+**Undone in 1.3.0,** because it [could lose a commit unnoticed](../bugs/damaged-last-frame-loses-commit.md). The rest describes 1.2.0, and a partial fix that was never released.
+
 **Problem.** Each log sync was two `fdatasync` calls in sequence: the segment, and then `synced-sequence`, which reveals a destroyed log tail after a reboot
 ([zeroed-log-tail.md](../bugs/zeroed-log-tail.md)). The log was syncing 70% of the time, and replication was two thirds of a typical payment.
 

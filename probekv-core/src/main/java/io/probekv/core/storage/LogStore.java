@@ -59,13 +59,6 @@ public interface LogStore {
   /** Stores {@code entry} at {@code index}, and discards any entries at or after that index. */
   void appendEntry(int groupId, long index, LogEntry entry);
 
-  /**
-   * States whether other servers can restore the group's following entries if this log loses its
-   * end. They are then durable after one sync, and {@link #hasLostWrites} may miss their loss for a
-   * second. That is false until stated.
-   */
-  default void setRestorable(int groupId, boolean isRestorable) {}
-
   /** Discards all of the group's entries. Its next entry has index {@code nextIndex}. */
   void resetEntries(int groupId, long nextIndex);
 

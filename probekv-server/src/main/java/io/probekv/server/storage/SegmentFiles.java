@@ -24,7 +24,6 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
   private final int segmentBytes;
   private final FileNameCounter lastSegment;
   private final SyncedSequenceFile syncedSequence;
-  private final AcknowledgedSequenceFile acknowledgedSequence;
   private final SpareSegments spares;
   private @Nullable FileChannel channel;
   private int channelSegment;
@@ -35,7 +34,6 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
     this.segmentBytes = segmentBytes;
     this.lastSegment = new FileNameCounter(directory, "last-segment-");
     this.syncedSequence = new SyncedSequenceFile(directory, diskSpace);
-    this.acknowledgedSequence = new AcknowledgedSequenceFile(directory);
     this.spares = new SpareSegments(directory, segmentBytes, diskSpace);
   }
 
@@ -76,39 +74,12 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
 
   @Override
   public boolean saveSyncedSequence(long sequence) {
-    if (!syncedSequence.saveSequence(sequence)) {
-      return false;
-    }
-    try {
-      acknowledgedSequence.deleteEarlierSequence();
-      return true;
-    } catch (IOException e) {
-      diskSpace.rethrowUnlessFull(e);
-      return false;
-    }
-  }
-
-  @Override
-  public boolean writeAcknowledgedSequence(long sequence) {
-    try {
-      acknowledgedSequence.writeSequence(sequence);
-      return true;
-    } catch (IOException e) {
-      diskSpace.rethrowUnlessFull(e);
-      return false;
-    }
-  }
-
-  @Override
-  public void saveSyncedSequenceLater(long sequence) {
-    syncedSequence.saveSequenceLater(sequence);
-    spares.rethrowFailure();
+    return syncedSequence.saveSequence(sequence);
   }
 
   @Override
   public long getRequiredSequence() {
-    return Math.max(
-        syncedSequence.getRequiredSequence(), acknowledgedSequence.getRequiredSequence());
+    return syncedSequence.getRequiredSequence();
   }
 
   @Override
@@ -192,7 +163,6 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
   public void close() throws IOException {
     spares.close();
     syncedSequence.close();
-    acknowledgedSequence.close();
     closeChannel();
   }
 

@@ -1,6 +1,5 @@
 package io.probekv.server.storage;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,9 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * have a block each, with the sequence and its complement, so a torn write spares the previous one.
  */
 final class SyncedSequenceFile implements Closeable {
-  static final int ENCODED_BYTES = 2 * Long.BYTES;
   private static final int BLOCK_BYTES = 4096;
   private static final int FILE_BYTES = 2 * BLOCK_BYTES;
   private static final long INVALID_SEQUENCE = Long.MIN_VALUE;
@@ -30,12 +25,6 @@ final class SyncedSequenceFile implements Closeable {
   private final Path path;
   private final DiskSpace diskSpace;
   private final long requiredSequence;
-  private final ExecutorService executor =
-      Executors.newSingleThreadExecutor(new DefaultThreadFactory("probekv-log-sequence", true));
-
-  /** Until it is done, only the executor uses the fields below. */
-  private CompletableFuture<Boolean> backgroundSave = CompletableFuture.completedFuture(true);
-
   private long savedSequence = INVALID_SEQUENCE;
   private @Nullable FileChannel channel;
 
@@ -53,21 +42,6 @@ final class SyncedSequenceFile implements Closeable {
 
   /** Durably replaces the sequence. Returns false if the disk is full. */
   boolean saveSequence(long sequence) {
-    backgroundSave.join();
-    return writeSequence(sequence);
-  }
-
-  /** Starts to save the sequence, unless an earlier save is running. Throws if that one failed. */
-  void saveSequenceLater(long sequence) {
-    if (backgroundSave.isDone()) {
-      backgroundSave.join();
-      if (sequence != savedSequence) {
-        backgroundSave = CompletableFuture.supplyAsync(() -> writeSequence(sequence), executor);
-      }
-    }
-  }
-
-  private boolean writeSequence(long sequence) {
     try {
       if (sequence != savedSequence) {
         if (sequence - 1 != savedSequence) {
@@ -84,8 +58,6 @@ final class SyncedSequenceFile implements Closeable {
 
   @Override
   public void close() throws IOException {
-    executor.shutdown();
-    backgroundSave.exceptionally(error -> false).join();
     if (channel != null) {
       channel.close();
     }
@@ -134,12 +106,12 @@ final class SyncedSequenceFile implements Closeable {
     return Math.floorMod(sequence, 2) * BLOCK_BYTES;
   }
 
-  static byte[] encodeSequence(long sequence) {
-    return ByteBuffer.allocate(ENCODED_BYTES).putLong(sequence).putLong(~sequence).array();
+  private static byte[] encodeSequence(long sequence) {
+    return ByteBuffer.allocate(2 * Long.BYTES).putLong(sequence).putLong(~sequence).array();
   }
 
   /** Returns a negative value if the bytes at {@code offset} are no encoded sequence. */
-  static long decodeSequence(ByteBuffer contents, int offset) {
+  private static long decodeSequence(ByteBuffer contents, int offset) {
     long sequence = contents.getLong(offset);
     return sequence == ~contents.getLong(offset + Long.BYTES) ? sequence : INVALID_SEQUENCE;
   }

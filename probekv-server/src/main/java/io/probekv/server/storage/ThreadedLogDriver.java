@@ -14,9 +14,6 @@ import java.util.function.Consumer;
 final class ThreadedLogDriver implements LogDriver, AutoCloseable {
   private static final long SPACE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** With the thread's idle cycle of 200 ms, the saved sequence is less than a second old. */
-  private static final long SEQUENCE_SAVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
-
   /**
    * Reclaiming visits every group, and may wake every loop. So it follows each sync only while the
    * log is too large.
@@ -33,11 +30,9 @@ final class ThreadedLogDriver implements LogDriver, AutoCloseable {
   private final DiskCongestion congestion;
   private long lastSyncNanos = System.nanoTime();
   private long lastSpaceCheckNanos = lastSyncNanos;
-  private long lastSequenceSaveNanos = lastSyncNanos;
   private long lastReclaimNanos = lastSyncNanos;
   private volatile long sizeBytes;
   private volatile boolean writeBlocked;
-  private boolean isClosing;
 
   ThreadedLogDriver(
       SharedLog log,
@@ -77,7 +72,6 @@ final class ThreadedLogDriver implements LogDriver, AutoCloseable {
 
   @Override
   public void close() {
-    syncThread.execute(() -> isClosing = true);
     syncThread.close();
     readThread.close();
   }
@@ -85,12 +79,6 @@ final class ThreadedLogDriver implements LogDriver, AutoCloseable {
   private boolean runCycle() {
     if (log.hasBatches()) {
       commitBatches();
-    }
-    if (isClosing) {
-      log.saveSyncedSequence();
-    } else if (System.nanoTime() - lastSequenceSaveNanos >= SEQUENCE_SAVE_INTERVAL_NANOS) {
-      lastSequenceSaveNanos = System.nanoTime();
-      log.saveSyncedSequenceLater();
     }
     if (System.nanoTime() - lastSpaceCheckNanos >= SPACE_CHECK_INTERVAL_NANOS) {
       lastSpaceCheckNanos = System.nanoTime();

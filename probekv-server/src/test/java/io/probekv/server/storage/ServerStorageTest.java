@@ -277,67 +277,23 @@ class ServerStorageTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void zeroedRestorableEntryIsALossAfterTheLogWasIdleOrClosed(boolean waitsWhileIdle)
-      throws Exception {
+  @Test
+  void sequenceOfAnEntryIsSavedBeforeItsAcknowledgement() throws Exception {
     try (StorageFixture fixture = openFixture()) {
-      appendRestorableEntry(fixture);
-      Path directory = findFiles("log/synced-sequence").get(0).getParent();
+      appendFirstEntry(fixture);
       // The first frame is the summary.
-      for (int i = 0; waitsWhileIdle && i < 600 && readRequiredSequence(directory) < 2; i++) {
-        Thread.sleep(50);
-      }
-      if (waitsWhileIdle) {
-        assertThat(readRequiredSequence(directory)).isEqualTo(2);
-      }
+      assertThat(readRequiredSequence(findFiles("log/synced-sequence").get(0).getParent()))
+          .isEqualTo(2);
     }
-    // A power loss may leave no unsynced file.
-    Files.delete(findFiles("log/acknowledged-sequence").get(0));
     zeroLogAfterFirstFrame();
     try (StorageFixture fixture = openFixtureAfterReboot()) {
       assertThat(fixture.log.hasLostWrites()).isTrue();
     }
   }
 
-  @Test
-  void zeroedRestorableEntryIsALossRightAfterItsAcknowledgement() throws Exception {
-    writeSampleData();
-    try (StorageFixture fixture = openFixture()) {
-      fixture.log.setRestorable(2, true);
-      for (int index = 1; index < 20; index++) {
-        fixture.log.appendEntry(2, index, new LogEntry(1, 0, new byte[10]));
-        fixture.awaitCallback(fixture.log::sync);
-      }
-    }
-    // A killed process may not have saved the sequences of its last second.
-    Path syncedSequence = findFiles("log/synced-sequence").get(0);
-    Path directory = syncedSequence.getParent();
-    try (SyncedSequenceFile file = new SyncedSequenceFile(directory, new DiskSpace(directory))) {
-      file.saveSequence(1);
-    }
-    zeroLogAfterFirstFrame();
-    checkLossIsReportedUntilAcknowledged();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 8, 16})
-  void tornAcknowledgedSequenceIsNoLoss(int byteCount) throws Exception {
-    try (StorageFixture fixture = openFixture()) {
-      appendRestorableEntry(fixture);
-    }
-    byte[] tornBytes = new byte[byteCount];
-    Arrays.fill(tornBytes, (byte) 1);
-    Files.write(findFiles("log/acknowledged-sequence").get(0), tornBytes);
-    try (StorageFixture fixture = openFixtureAfterReboot()) {
-      assertThat(fixture.log.hasLostWrites()).isFalse();
-    }
-  }
-
-  private static void appendRestorableEntry(StorageFixture fixture) throws InterruptedException {
+  private static void appendFirstEntry(StorageFixture fixture) throws InterruptedException {
     fixture.log.acknowledgeLostWrites();
     fixture.awaitCallback(fixture.log::sync);
-    fixture.log.setRestorable(1, true);
     fixture.log.appendEntry(1, 1, new LogEntry(1, 0, new byte[10]));
     fixture.awaitCallback(fixture.log::sync);
   }

@@ -11,9 +11,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A reboot destroys a synced frame, which only the saved sequence number can reveal. */
 class LostLogTailTest {
   @ParameterizedTest
-  @CsvSource({"1, 3, true", "2, 3, true", "3, 2, true", "3, 3, false"})
-  void sequenceIsSavedBeforeTheCommitUnlessThreeVotersRemain(
-      int voterCount, int clusterVersion, boolean isDetected) {
+  @CsvSource({"1, 3", "2, 3", "3, 2", "3, 3", "3, 4"})
+  void sequenceIsSavedBeforeTheCommit(int voterCount, int clusterVersion) {
     RaftCluster cluster = startCluster(voterCount, clusterVersion);
     RaftServer leader = cluster.awaitLeader(0);
     commitOnLeaderAndOneFollower(cluster);
@@ -22,11 +21,11 @@ class LostLogTailTest {
     leader.disk.zeroLastFrame();
     leader.startProcess();
 
-    assertThat(leader.disk.getLogStore(0).hasLostWrites()).isEqualTo(isDetected);
+    assertThat(leader.disk.getLogStore(0).hasLostWrites()).isTrue();
   }
 
   @Test
-  void commitSurvivesAnUndetectedLossOnOneOfItsTwoDisks() {
+  void commitSurvivesALostFrameOnOneOfItsTwoDisks() {
     RaftCluster cluster = startCluster(3, 3);
     commitOnLeaderAndOneFollower(cluster);
 
@@ -41,6 +40,21 @@ class LostLogTailTest {
     cluster.commitValue();
     cluster.awaitConvergence();
     assertThat(cluster.getServer(1).getOwner(0).getLength(0)).isEqualTo(3);
+  }
+
+  @Test
+  void lostFrameBesideALostDiskStopsTheGroup() {
+    RaftCluster cluster = startCluster(3, 4);
+    commitOnLeaderAndOneFollower(cluster);
+
+    cluster.servers.forEach(RaftServer::losePower);
+    cluster.getServer(1).disk.zeroLastFrame();
+    cluster.getServer(2).disk.wipe();
+    cluster.servers.forEach(RaftServer::startProcess);
+    cluster.runForMs(5000);
+
+    assertThat(cluster.findLeader(0)).isNull();
+    assertThat(cluster.getServer(1).findStatus().possibleLoss()).contains("[1, 2]");
   }
 
   private static void commitOnLeaderAndOneFollower(RaftCluster cluster) {

@@ -7,11 +7,9 @@ import io.probekv.core.replication.context.Timeouts;
 import io.probekv.core.replication.format.EntryTypes;
 import io.probekv.core.replication.format.ReplicaRecord;
 import io.probekv.core.storage.LogStore;
-import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.Membership;
 import io.probekv.protocol.peer.LogEntry;
 import io.probekv.protocol.peer.LogPosition;
-import io.probekv.protocol.wire.ClusterVersions;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -214,7 +212,6 @@ public final class RaftLog {
       cache.put(getLastIndex(), entry);
       sync.bytes += getSizeBytes(entry);
       trackMembership(entry);
-      context.logStore.setRestorable(groupId, isRestorable());
       context.logStore.appendEntry(groupId, getLastIndex(), entry);
       hasCommand |= entry.type() == EntryTypes.COMMAND;
     }
@@ -230,16 +227,6 @@ public final class RaftLog {
     sync.requestedAtMs = context.getNowMs();
     pendingSyncs.addLast(sync);
     context.logStore.sync(this::finishSync);
-  }
-
-  /**
-   * Returns whether a replica that silently lost its newest entries would recover them after the
-   * reboot, like any old disk. Before cluster version 3, a leader can shrink a group to one voter.
-   */
-  private boolean isRestorable() {
-    return context.cluster.getClusterVersion() >= ClusterVersions.THIRD
-        && membership.voters().size() >= ClusterMap.REPLICATION_FACTOR
-        && committedMembership.voters().size() >= ClusterMap.REPLICATION_FACTOR;
   }
 
   private void finishSync() {

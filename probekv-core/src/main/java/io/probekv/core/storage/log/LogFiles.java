@@ -37,19 +37,6 @@ public interface LogFiles {
     return true;
   }
 
-  /** Like {@link #saveSyncedSequence}, but it does not wait, and may skip {@code sequence}. */
-  default void saveSyncedSequenceLater(long sequence) {
-    saveSyncedSequence(sequence);
-  }
-
-  /**
-   * Records the last synced frame without a sync, so that only a power loss can undo that. Returns
-   * false if the disk is full.
-   */
-  default boolean writeAcknowledgedSequence(long sequence) {
-    return true;
-  }
-
   /** Returns the frame that the log must reach, by the record of earlier runs, or 0 without one. */
   default long getRequiredSequence() {
     return 0;

@@ -94,15 +94,6 @@ final class LogFrameWriter {
     return files.saveSyncedSequence(getCounterSequence());
   }
 
-  /** Like {@link #saveSyncedSequence}, but it needs a sync only if the disk is full. */
-  boolean writeAcknowledgedSequence() {
-    return files.writeAcknowledgedSequence(syncedSequence) || saveSyncedSequence();
-  }
-
-  void saveSyncedSequenceLater() {
-    files.saveSyncedSequenceLater(getCounterSequence());
-  }
-
   private long getCounterSequence() {
     return holdsLossMarker ? LOSS_MARKER : syncedSequence;
   }

@@ -27,7 +27,6 @@ final class LoopLogStore implements LogStore {
     int pendingResetCount;
     boolean releaseNeeded;
     boolean isReleasePending;
-    boolean isRestorable;
   }
 
   private final Int2ObjectOpenHashMap<GroupRange> ranges = new Int2ObjectOpenHashMap<>();
@@ -53,7 +52,6 @@ final class LoopLogStore implements LogStore {
   private List<LogRecord> records = new ArrayList<>();
   private List<Runnable> callbacks = new ArrayList<>();
   private boolean submitScheduled;
-  private boolean needsSavedSequence;
   private boolean isAnyReleaseNeeded;
 
   LoopLogStore(
@@ -108,7 +106,6 @@ final class LoopLogStore implements LogStore {
 
   @Override
   public void saveHardState(int groupId, byte[] hardState) {
-    needsSavedSequence = true;
     addRecord(new LogRecord.SaveHardState(groupId, hardState));
   }
 
@@ -123,13 +120,7 @@ final class LoopLogStore implements LogStore {
       resetEntries(groupId, index);
     }
     range.nextIndex = index + 1;
-    needsSavedSequence |= !range.isRestorable;
     addRecord(new LogRecord.Append(groupId, index, entry));
-  }
-
-  @Override
-  public void setRestorable(int groupId, boolean isRestorable) {
-    getRange(groupId).isRestorable = isRestorable;
   }
 
   @Override
@@ -139,7 +130,6 @@ final class LoopLogStore implements LogStore {
     range.nextIndex = nextIndex;
     range.releaseNeeded = false;
     range.pendingResetCount++;
-    needsSavedSequence = true;
     addRecord(new LogRecord.Reset(groupId, nextIndex));
     sync(() -> range.pendingResetCount--);
   }
@@ -187,7 +177,6 @@ final class LoopLogStore implements LogStore {
   public void releaseEntries(int groupId, long index) {
     GroupRange range = getRange(groupId);
     range.releaseNeeded = false;
-    needsSavedSequence |= !range.isRestorable;
     addRecord(new LogRecord.Release(groupId, index));
   }
 
@@ -264,8 +253,7 @@ final class LoopLogStore implements LogStore {
     List<Runnable> batchCallbacks = callbacks;
     callbacks = new ArrayList<>();
     if (!records.isEmpty()) {
-      LogBatch batch = new LogBatch(records, needsSavedSequence, onBatchDurable);
-      needsSavedSequence = false;
+      LogBatch batch = new LogBatch(records, onBatchDurable);
       records = new ArrayList<>();
       callbacksBySubmittedBatch.add(batchCallbacks);
       driver.submitTask(log -> log.addBatch(batch));

@@ -31,7 +31,6 @@ public final class SharedLog {
   private final LogFrameWriter writer;
   private final LogRetention retention;
   private int writtenBatchCount;
-  private boolean needsSavedSequence;
   private int lossAcknowledgementCount;
   private boolean releaseRequested;
 
@@ -105,7 +104,6 @@ public final class SharedLog {
     List<LogRecord> records = new ArrayList<>();
     long payloadBytes = 0;
     int batchCount = 0;
-    needsSavedSequence = false;
     for (LogBatch batch : batches) {
       if (payloadBytes >= TARGET_FRAME_BYTES) {
         break;
@@ -116,7 +114,6 @@ public final class SharedLog {
             record instanceof LogRecord.Append append ? append.entry().payload().length : 0;
       }
       batchCount++;
-      needsSavedSequence |= batch.needsSavedSequence();
     }
     boolean written =
         records.isEmpty() ? writer.writeSummaryIfNeeded() : writer.writeFrame(records);
@@ -124,24 +121,16 @@ public final class SharedLog {
     return written;
   }
 
-  /** Makes the written batches durable and acknowledges them. */
+  /**
+   * Makes the written batches durable and acknowledges them. Only a sequence that is synced after
+   * the frame tells its later destruction from a torn write.
+   */
   public void syncBatches() {
     writer.syncFrame();
-    isAcknowledgementBlocked =
-        !(needsSavedSequence ? writer.saveSyncedSequence() : writer.writeAcknowledgedSequence());
+    isAcknowledgementBlocked = !writer.saveSyncedSequence();
     for (; !isAcknowledgementBlocked && writtenBatchCount > 0; writtenBatchCount--) {
       batches.remove().onDurable().run();
     }
-  }
-
-  /** Records the frames that were acknowledged after one sync, before the driver stops. */
-  public void saveSyncedSequence() {
-    writer.saveSyncedSequence();
-  }
-
-  /** Records those frames without delaying the next sync. The driver calls it periodically. */
-  public void saveSyncedSequenceLater() {
-    writer.saveSyncedSequenceLater();
   }
 
   /**
