@@ -21,10 +21,13 @@ import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.wire.ClusterVersions;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,6 +44,9 @@ import picocli.CommandLine.Spec;
       "Without --shards it only lists them, with the commits that may be missing."
     })
 public final class AcceptLossCommand implements Callable<Integer> {
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
   @Mixin ConnectOptions connect = new ConnectOptions();
   @Spec CommandSpec spec = CommandSpec.create();
 
@@ -229,9 +235,20 @@ public final class AcceptLossCommand implements Callable<Integer> {
             .withClusterId(ClusterMap.formatClusterId(plan.map().clusterId()));
     String firstAddress = Objects.requireNonNull(plan.map().findServer(serverIds.get(0))).address();
     new AdminClient(List.of(firstAddress), options).callServer(plan, Reply.Ok.class);
-    Map<Integer, String> errors =
-        ServerReplies.queryMembers(plan.map(), options, plan, Reply.Ok.class).errors();
-    errors.keySet().retainAll(serverIds);
+    Map<Integer, String> errors = new TreeMap<>();
+    serverIds.forEach(serverId -> errors.put(serverId, ""));
+    long deadlineNanos = System.nanoTime() + CONFIRMATION_TIMEOUT.toNanos();
+    // A server syncs several files before it replies, and executes a repeated plan only once.
+    while (true) {
+      ServerReplies<Reply.Ok> result =
+          ServerReplies.queryMembers(plan.map(), options, plan, Reply.Ok.class);
+      errors.keySet().retainAll(result.errors().keySet());
+      errors.replaceAll((serverId, error) -> result.errors().getOrDefault(serverId, error));
+      if (errors.isEmpty() || System.nanoTime() - deadlineNanos > 0) {
+        break;
+      }
+      LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+    }
     if (!errors.isEmpty()) {
       throw new IOException(
           "the epoch has started, but some servers did not confirm it: "

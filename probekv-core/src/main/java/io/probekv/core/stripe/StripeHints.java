@@ -47,6 +47,9 @@ public final class StripeHints {
     long expiryMs;
     long renewalMs;
 
+    /** A hint that waited in a socket is from before any loss that the loop learns of later. */
+    long epochId;
+
     Hint(Key key) {
       this.key = key;
     }
@@ -108,6 +111,7 @@ public final class StripeHints {
       }
       long leaseMs = computeLeaseMs(router.getClusterMap());
       hint.stripeCount = message.stripeCount();
+      hint.epochId = loop.getEpochId();
       hint.expiryMs = loop.getMonotonicMs() + leaseMs;
       // The coordinators that got one broadcast must not renew together.
       hint.renewalMs = hint.expiryMs - leaseMs / 4 - loop.getRandom().nextLong(leaseMs / 4);
@@ -191,7 +195,9 @@ public final class StripeHints {
         loop.send(leaderId, new StripeMessage.QueryStripes(shardId, loop.getLoopIndex(), hint.key));
       }
     }
-    return nowMs < hint.expiryMs && (baseKeys.isEmpty() || !baseKeys.contains(hint.key))
+    return nowMs < hint.expiryMs
+            && hint.epochId == loop.getEpochId()
+            && (baseKeys.isEmpty() || !baseKeys.contains(hint.key))
         ? hint
         : null;
   }

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Runs {@code accept-loss}. It reaches every running server that is not isolated. */
+/** Runs {@code accept-loss}. It reaches every running server that is not isolated or paused. */
 public record LossOperator(SimCluster cluster) {
   public LossPlanner collectInventories() {
     List<SimServer> servers = cluster.getServers().stream().filter(this::isReachable).toList();
@@ -66,6 +66,7 @@ public record LossOperator(SimCluster cluster) {
     List<SimServer> peers =
         cluster.getServers().stream().filter(peer -> peer != server && peer.isRunning()).toList();
     return server.isRunning()
+        && !server.getProcess().isPaused()
         && (peers.isEmpty()
             || peers.stream()
                 .anyMatch(peer -> !cluster.getNetwork().isBlocked(peer.getId(), server.getId())));

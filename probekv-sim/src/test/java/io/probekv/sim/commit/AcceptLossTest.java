@@ -94,6 +94,29 @@ final class AcceptLossTest extends TwoShardFixture {
   }
 
   @Test
+  void hintThatWaitedInAPausedServersSocketEndsWithItsEpoch() {
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    restripeSecondKey(0, 1);
+    SimServer paused = listFollowers(1).get(0);
+    paused.getProcess().pause();
+    network.deliverMessage(
+        new Envelope(
+            paused.getId(), getLeader(2).getId(), new StripeMessage.QueryStripes(2, 0, secondKey)));
+    simulator.runForMs(50);
+    destroyDisks(List.of(getLeader(2), coordinator, observer), observer);
+    acceptLosses();
+
+    paused.getProcess().resume();
+    simulator.runForMs(800);
+    for (int i = 0; i < 5; i++) {
+      var commit = beginTransaction(paused).commit(createAdd(firstKey, 1), createAdd(secondKey, 1));
+      assertThat(cluster.awaitReply(commit)).isEqualTo(OK);
+    }
+    simulator.runForMs(5000);
+    assertThat(readBothKeys()).containsExactly("6", "5");
+  }
+
+  @Test
   void creditsAvoidStripesThatAReplicaOfTheBaseKeyHasNotLogged() {
     assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
     restripeSecondKey(0, 1);
