@@ -11,6 +11,9 @@ public interface CpuModel {
     return 0;
   }
 
+  /** See {@link SimLoop#recordVisits}. */
+  default void recordVisits(int itemCount) {}
+
   /** Takes the end of a turn that ran {@code taskCount} inputs. */
   default void finishTurn(int taskCount) {}
 

@@ -115,6 +115,11 @@ public final class SimLoop implements Loop {
     longTurns.recordKeyWork(keyCount);
   }
 
+  @Override
+  public void recordVisits(int itemCount) {
+    cpu.recordVisits(itemCount);
+  }
+
   private void sendLongTurnNotice() {
     network.sendLongTurnNotice(getServerId());
   }

@@ -40,6 +40,7 @@ public final class TransactionMap<T extends TransactionMap.Node> extends Abstrac
   private @Nullable Node oldest;
   private @Nullable Node newest;
   private int size;
+  private int visitCount;
 
   public @Nullable T findTransaction(TxnId txnId) {
     int hash = computeHash(txnId);
@@ -94,6 +95,13 @@ public final class TransactionMap<T extends TransactionMap.Node> extends Abstrac
     }
   }
 
+  /** Returns how many transactions were visited by iterations since the previous call. */
+  public int takeVisitCount() {
+    int count = visitCount;
+    visitCount = 0;
+    return count;
+  }
+
   @Override
   public int size() {
     return size;
@@ -116,6 +124,7 @@ public final class TransactionMap<T extends TransactionMap.Node> extends Abstrac
           throw new NoSuchElementException();
         }
         next = ((Node) transaction).newer;
+        visitCount++;
         return transaction;
       }
     };

@@ -155,6 +155,9 @@ public interface Loop {
    */
   default void recordKeyWork(int keyCount) {}
 
+  /** Records iterations over {@code itemCount} transactions, for which simulations charge time. */
+  default void recordVisits(int itemCount) {}
+
   /**
    * Returns whether a lock request that could be granted at once takes the path of one that waits.
    * Only simulations return true, at random.

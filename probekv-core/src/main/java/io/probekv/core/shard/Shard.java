@@ -391,6 +391,7 @@ public final class Shard implements StateMachine {
     }
     long periodMs = activity.recordTick(tickTimeMs);
     state.getTransactions().detachWaitingPrepares();
+    environment.loop.recordVisits(state.getTransactions().takeVisitCount());
     fenceCharge.setBytes(state.getTransactions().estimateFenceBytes());
     long chargedBefore = environment.clock.getPhysicalMicros() - PREPARE_CHARGE_DELAY_MICROS;
     prepareCharge.setBytes(

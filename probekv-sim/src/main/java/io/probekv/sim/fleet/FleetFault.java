@@ -1,5 +1,7 @@
 package io.probekv.sim.fleet;
 
+import io.probekv.protocol.cluster.ShardInfo;
+import io.probekv.sim.disk.SimDisk;
 import java.util.List;
 
 /**
@@ -13,6 +15,12 @@ enum FleetFault {
   RESTART,
   /** The leader of the hottest counter becomes three times slower. */
   SLOW_SERVER,
+  /** Its loop becomes 20 times slower, and so does that of each of its followers. */
+  SLOW_HOT_LOOPS,
+  /** The next sync of its followers takes 20 s. */
+  STALL_HOT_SYNCS,
+  /** Every loop has its normal speed again. */
+  RESTORE_LOOPS,
   /** A zone loses the other zones and the clients. */
   CUT_ZONE,
   /** Likewise, the zone of the hottest counter's leader. */
@@ -50,6 +58,13 @@ enum FleetFault {
       case POWER_LOSS -> fleet.findHottestLeader().server.cutPower();
       case RESTART -> fleet.servers.forEach(FleetFault::startIfStopped);
       case SLOW_SERVER -> fleet.findHottestLeader().machine.slowdown *= 3;
+      case SLOW_HOT_LOOPS ->
+          fleet
+              .findHottestShard()
+              .replicas()
+              .forEach(id -> fleet.getServer(id).machine.loopSlowdown = 20);
+      case STALL_HOT_SYNCS -> stallFollowerSyncs(fleet, 20_000);
+      case RESTORE_LOOPS -> fleet.servers.forEach(server -> server.machine.loopSlowdown = 1);
       case CUT_ZONE -> cutZone(fleet, zone);
       case CUT_HOT_ZONE -> cutZone(fleet, fleet.findHottestLeader().machine.zone);
       case CUT_PEERS ->
@@ -74,6 +89,20 @@ enum FleetFault {
       case KILL -> targets.forEach(target -> target.server.kill());
       case PAUSE -> targets.forEach(target -> target.server.getProcess().pause());
       case RECOVER -> targets.forEach(FleetFault::recoverServer);
+    }
+  }
+
+  /** Lets the next sync of the hottest counter's followers take {@code durationMs}. */
+  static void stallFollowerSyncs(SimFleet fleet, long durationMs) {
+    ShardInfo shard = fleet.findHottestShard();
+    for (int serverId : shard.replicas()) {
+      if (serverId != shard.leaderHint()) {
+        FleetServer follower = fleet.getServer(serverId);
+        SimDisk disk = follower.server.getDisk();
+        disk.setExtraLatencyMicros(1000 * durationMs);
+        follower.machine.simulator.scheduleMicros(
+            1000 * durationMs / 2, () -> disk.setExtraLatencyMicros(0));
+      }
     }
   }
 

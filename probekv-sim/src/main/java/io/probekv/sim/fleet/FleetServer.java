@@ -1,6 +1,7 @@
 package io.probekv.sim.fleet;
 
 import io.probekv.core.node.NodeSettings;
+import io.probekv.core.shard.Shard;
 import io.probekv.core.storage.log.LogSettings;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.cluster.ServerInfo;
@@ -52,6 +53,15 @@ final class FleetServer {
 
   int countLeaderships() {
     return server.getNode(0).getReplicaHost().getLeadershipCount();
+  }
+
+  /** Returns the largest number of transactions that one of its shards holds. */
+  int countPrepares() {
+    return server.getNode(0).getShardHost().getShards().stream()
+        .map(Shard::getStats)
+        .mapToInt(stats -> Math.max(stats.preparedCount(), stats.lockOwnerCount()))
+        .max()
+        .orElse(0);
   }
 
   SimLoop getLoop() {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Machine implements CpuModel {
   private static final double TURN_MICROS = 30;
   private static final double TASK_MICROS = 18;
+  private static final double VISIT_MICROS = 0.3;
   private static final double SOCKET_WRITE_MICROS = 30;
   private static final double MEAN_JITTER_MICROS = 700;
 
@@ -183,6 +184,11 @@ final class Machine implements CpuModel {
   /** Lengthens the current turn. */
   void addWork(double micros) {
     turnWorkMicros += micros;
+  }
+
+  @Override
+  public void recordVisits(int itemCount) {
+    addWork(itemCount * VISIT_MICROS);
   }
 
   @Override

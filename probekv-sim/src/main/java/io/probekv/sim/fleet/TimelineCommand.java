@@ -36,7 +36,7 @@ public final class TimelineCommand implements Runnable {
       split = ",",
       paramLabel = "SECOND=EVENT",
       description =
-          "POWER_LOSS, RESTART, SLOW_SERVER, CUT_ZONE, CUT_HOT_ZONE, CUT_PEERS or HEAL; for the targets, DELAY, LOSS, SLOW_DISK, SLOW_READS, WRITE_STALL, QUARTER_CPU, STEAL, KILL, PAUSE or RECOVER.")
+          "POWER_LOSS, RESTART, SLOW_SERVER, SLOW_HOT_LOOPS, STALL_HOT_SYNCS, RESTORE_LOOPS, CUT_ZONE, CUT_HOT_ZONE, CUT_PEERS or HEAL; for the targets, DELAY, LOSS, SLOW_DISK, SLOW_READS, WRITE_STALL, QUARTER_CPU, STEAL, KILL, PAUSE or RECOVER.")
   Map<Integer, FleetFault> faults = Map.of();
 
   @Option(

@@ -156,8 +156,9 @@ public final class TransactionRegistry {
     return !abortedDependents.isEmpty() && abortedDependents.contains(txnId);
   }
 
-  void trimMemory() {
+  void tick() {
     transactions.trimMemory();
+    context.loop.recordVisits(transactions.takeVisitCount());
   }
 
   /** Sends the coordinators of unanswered calls to look for the next leader. */

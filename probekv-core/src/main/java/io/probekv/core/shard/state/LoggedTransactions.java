@@ -71,6 +71,11 @@ public final class LoggedTransactions {
     return prepared.size();
   }
 
+  /** See {@link TransactionMap#takeVisitCount}. */
+  public int takeVisitCount() {
+    return prepared.takeVisitCount();
+  }
+
   public long countRetainedOutcomes() {
     return ledger.countCommits() + fences.size();
   }
