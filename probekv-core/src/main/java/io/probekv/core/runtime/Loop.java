@@ -167,7 +167,8 @@ public interface Loop {
   }
 
   /**
-   * Runs {@code task} once after {@code delayMs}. Meant for periodic ticks, not for each request.
+   * Runs {@code task} once after {@code delayMs}, in a later turn or after this one's input. Meant
+   * for periodic ticks, not for each request.
    */
   void schedule(long delayMs, Runnable task);
 

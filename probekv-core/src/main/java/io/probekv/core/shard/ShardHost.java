@@ -247,7 +247,6 @@ public final class ShardHost {
   }
 
   private void tick() {
-    environment.loop.schedule(TICK_MS, this::tick);
     environment.clockHistory.recordSample();
     environment.readBudget.refill();
     environment.setReplicaCount(shards.size());
@@ -268,6 +267,7 @@ public final class ShardHost {
             environment.keyLoader.getStore().getFreeDiskBytes(),
             shards.size() * environment.loop.getLoopCount());
     dueShards.forEach(shard -> shard.trimHistory(feedBytes));
+    environment.loop.schedule(TICK_MS, this::tick);
   }
 
   private List<Shard> listDueShards() {

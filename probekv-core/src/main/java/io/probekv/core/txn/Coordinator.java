@@ -199,7 +199,6 @@ public final class Coordinator {
   }
 
   private void tick() {
-    context.loop().schedule(ProgressMonitor.TICK_MS, this::tick);
     if (getClusterVersion() >= ClusterVersions.THIRD) {
       context.loop().getPeerMonitor().tick();
     }
@@ -213,6 +212,7 @@ public final class Coordinator {
             () -> table.streamAdmitted().map(Transaction::getLabel),
             context.loop().getMonotonicMs());
     progressMonitor.checkOldTransactions();
+    context.loop().schedule(ProgressMonitor.TICK_MS, this::tick);
   }
 
   private final class DetectorHost implements CoordinatorDetector.Host<Transaction> {

@@ -41,6 +41,15 @@ public final class InputBudget {
     CURRENT.set(this);
   }
 
+  void chargeBytes(long byteCount) {
+    turnReadBytes += byteCount;
+  }
+
+  /** Returns whether the turn must not poll again, since every poll reads each socket's minimum. */
+  boolean isSpent() {
+    return turnReadBytes >= TURN_BYTES;
+  }
+
   void endTurn() {
     previousBackloggedSocketCount = backloggedSocketCount;
     backloggedSocketCount = 0;
@@ -106,7 +115,7 @@ public final class InputBudget {
       super.readComplete();
       InputBudget budget = CURRENT.getIfExists();
       if (budget != null) {
-        budget.turnReadBytes += shareBytes - remainingBytes;
+        budget.chargeBytes(shareBytes - remainingBytes);
         budget.backloggedSocketCount +=
             remainingBytes <= 0 || readCount >= MAX_READS_PER_TURN ? 1 : 0;
       }

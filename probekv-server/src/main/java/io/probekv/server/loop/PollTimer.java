@@ -31,8 +31,9 @@ final class PollTimer {
     return isActive && nowNanos - dueNanos >= 0;
   }
 
-  void recordPoll(long nowNanos) {
-    dueNanos = nowNanos + INTERVAL_NANOS;
+  /** A poll decodes messages and runs RESP commands. The turn's work gets at least as much time. */
+  void recordPoll(long startNanos, long endNanos) {
+    dueNanos = endNanos + Math.max(INTERVAL_NANOS, endNanos - startNanos);
   }
 
   /** Other work gets as much time before the next poll, so that urgent work cannot starve it. */

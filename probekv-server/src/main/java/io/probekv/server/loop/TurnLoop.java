@@ -25,14 +25,17 @@ import java.util.function.Consumer;
 /**
  * One thread that drives a Netty event loop in turns.
  *
- * <p>A turn reads all ready sockets, within the {@link InputBudget}, runs due timers and tasks,
- * forwards the messages for other loops, delivers its own, runs the turn-end tasks, and then
+ * <p>A turn reads all ready sockets, within the {@link InputBudget}, runs the tasks, forwards the
+ * messages for other loops, delivers its own, runs the due timers and the turn-end tasks, and then
  * flushes once per socket and once per other loop. Only {@link #execute} may be called from other
  * threads.
  *
  * <p>A turn of a busy loop lasts a millisecond or more, and a transaction would hold its locks for
  * several at each step. So reading only queues the input, and {@linkplain #runUrgently urgent work}
  * interrupts the turn between two items. See journal/decisions/urgent-work.md.
+ *
+ * <p>A poll only queues the timers too. Each therefore runs at most once in a turn, after the
+ * replies that it would otherwise find missing. See journal/decisions/bounded-backlog.md.
  */
 public abstract class TurnLoop implements Loop, Executor {
   /** Receives a message from, or sends a message to, the server {@code serverId}. */
@@ -42,6 +45,9 @@ public abstract class TurnLoop implements Loop, Executor {
 
   /** Bounds the local message exchanges of one turn, so that they cannot starve the sockets. */
   public static final int MAX_ROUNDS_PER_TURN = 16;
+
+  /** One turn takes messages of this cost from other loops: up to 32,768, or a larger batch. */
+  static final long RECEIVED_BYTES_PER_TURN = 16 << 20;
 
   private static final long START_NANOS = System.nanoTime();
 
@@ -65,7 +71,8 @@ public abstract class TurnLoop implements Loop, Executor {
   /** The cost of the messages that other loops have passed to this one. */
   private final AtomicLong queuedBytes = new AtomicLong();
 
-  private final ArrayDeque<Runnable> receivedBatches = new ArrayDeque<>();
+  private final ArrayDeque<MessageBatch> receivedBatches = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> dueTimers = new ArrayDeque<>();
   private final ArrayDeque<Runnable> inputTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> urgentFlushTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> turnEndTasks = new ArrayDeque<>();
@@ -207,9 +214,10 @@ public abstract class TurnLoop implements Loop, Executor {
 
   @Override
   public void schedule(long delayMs, Runnable task) {
-    var unused = scheduleNanos(TimeUnit.MILLISECONDS.toNanos(delayMs), task);
+    var unused = scheduleNanos(TimeUnit.MILLISECONDS.toNanos(delayMs), () -> dueTimers.add(task));
   }
 
+  /** Runs {@code task} inside a poll, so it may only queue work or write to a socket. */
   public Future<?> scheduleNanos(long delayNanos, Runnable task) {
     return eventLoop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
   }
@@ -284,9 +292,12 @@ public abstract class TurnLoop implements Loop, Executor {
     if (isUrgent || isPolling) {
       return;
     }
-    if (pollTimer.isActive() && pollTimer.isDue(System.nanoTime())) {
-      pollInput(false);
-      pollTimer.recordPoll(cachedNanos);
+    if (pollTimer.isActive() && !inputBudget.isSpent()) {
+      long startNanos = System.nanoTime();
+      if (pollTimer.isDue(startNanos)) {
+        pollInput(false);
+        pollTimer.recordPoll(startNanos, cachedNanos);
+      }
     }
     if (hasUrgentWork()) {
       runUrgentWork();
@@ -332,6 +343,11 @@ public abstract class TurnLoop implements Loop, Executor {
       isTurnOpen = true;
       turnStartNanos = cachedNanos;
     }
+  }
+
+  /** Charges the turn with a read of a socket that does not use {@link InputBudget#ALLOCATOR}. */
+  public void recordRead(int byteCount) {
+    inputBudget.chargeBytes(byteCount);
   }
 
   /** Passes a message from the network to the loop that it belongs to. */
@@ -396,12 +412,13 @@ public abstract class TurnLoop implements Loop, Executor {
         || !inputTasks.isEmpty()
         || !networkMessages.isEmpty()
         || !receivedBatches.isEmpty()
+        || !dueTimers.isEmpty()
         || !batches[loopIndex].isEmpty()
         || !turnEndTasks.isEmpty()
         || !flushTasks.isEmpty();
   }
 
-  /** Queues the input of the sockets and of other threads, and runs the timers that are due. */
+  /** Queues the input of the sockets and of other threads, and the timers that are due. */
   private void pollInput(boolean mayBlock) {
     isPolling = true;
     if (mayBlock) {
@@ -419,8 +436,9 @@ public abstract class TurnLoop implements Loop, Executor {
     runQueuedTasks(inputTasks);
     // Input for other loops does not wait for the messages of this one.
     flushBatches(batches);
-    runQueuedTasks(receivedBatches);
+    deliverReceivedBatches();
     deliverBatch(networkMessages);
+    runQueuedTasks(dueTimers);
     MessageBatch localMessages = batches[loopIndex];
     for (int round = 1; round <= MAX_ROUNDS_PER_TURN; round++) {
       // Local messages go first, so that their effects share the turn's one log entry.
@@ -438,6 +456,21 @@ public abstract class TurnLoop implements Loop, Executor {
     isTurnOpen = false;
     inputBudget.endTurn();
     recordTurn(turnStartNanos, endNanos);
+  }
+
+  private void deliverReceivedBatches() {
+    long remainingBytes = RECEIVED_BYTES_PER_TURN;
+    for (int count = receivedBatches.size(); count > 0 && remainingBytes > 0; count--) {
+      MessageBatch batch = receivedBatches.remove();
+      remainingBytes -= batch.sizeBytes;
+      runTask(() -> deliverReceivedBatch(batch));
+    }
+  }
+
+  private void deliverReceivedBatch(MessageBatch batch) {
+    queuedBytes.addAndGet(-batch.sizeBytes);
+    memory.releaseBytes(batch.sizeBytes);
+    deliverBatch(batch);
   }
 
   private void deliverBatch(MessageBatch batch) {
@@ -463,14 +496,10 @@ public abstract class TurnLoop implements Loop, Executor {
 
   private void acceptBatch(MessageBatch batch, boolean isUrgentBatch) {
     queuedBytes.addAndGet(batch.sizeBytes);
-    Runnable delivery =
-        () -> {
-          queuedBytes.addAndGet(-batch.sizeBytes);
-          memory.releaseBytes(batch.sizeBytes);
-          deliverBatch(batch);
-        };
     runAtNextPoll(
-        isUrgentBatch ? () -> runUrgently(delivery) : () -> receivedBatches.add(delivery));
+        isUrgentBatch
+            ? () -> runUrgently(() -> deliverReceivedBatch(batch))
+            : () -> receivedBatches.add(batch));
   }
 
   private TurnLoop getLoop(int index) {

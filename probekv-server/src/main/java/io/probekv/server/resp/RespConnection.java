@@ -130,6 +130,7 @@ final class RespConnection extends SimpleChannelInboundHandler<ByteBuf>
   private void recordSocketRead(ByteBuf input) {
     // The commands run before the poll ends.
     context.getLoop().refreshClocks();
+    context.getLoop().recordRead(input.readableBytes());
     long nowMs = context.getLoop().getMonotonicMs();
     lastReadArrivalMs = nowMs - inputBacklog.getUnreadMs(nowMs);
     inputBacklog.recordInput(nowMs, input.readableBytes(), !channel.config().isAutoRead());
