@@ -2,11 +2,14 @@ package io.probekv.core.collection;
 
 import io.probekv.protocol.TxnId;
 import java.util.AbstractCollection;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Spliterator;
 import java.util.Spliterators;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +36,28 @@ public final class TransactionMap<T extends TransactionMap.Node> extends Abstrac
     }
   }
 
+  /** Passes each transaction once, oldest first, while the map changes. */
+  public final class Cursor {
+    private @Nullable Node lastPassed;
+
+    private Cursor() {}
+
+    /** Passes and returns the next transaction if there is one that {@code isDue}, or else null. */
+    public @Nullable T pollIf(Predicate<T> isDue) {
+      T next = castNode(lastPassed == null ? oldest : lastPassed.newer);
+      if (next == null || !isDue.test(next)) {
+        return null;
+      }
+      lastPassed = next;
+      visitCount++;
+      return next;
+    }
+  }
+
   private static final int MIN_CAPACITY = 16;
   private static final int RETAINED_CAPACITY = 8192;
 
+  private final List<Cursor> cursors = new ArrayList<>(0);
   private @Nullable Node[] buckets = new Node[MIN_CAPACITY];
   private @Nullable Node oldest;
   private @Nullable Node newest;
@@ -81,11 +103,23 @@ public final class TransactionMap<T extends TransactionMap.Node> extends Abstrac
       }
       previous.nextInBucket = transaction.nextInBucket;
     }
+    for (int i = 0; i < cursors.size(); i++) {
+      if (cursors.get(i).lastPassed == transaction) {
+        cursors.get(i).lastPassed = transaction.older;
+      }
+    }
     linkTransactions(transaction.older, transaction.newer);
     // A dead object in the old generation would otherwise keep all later transactions alive.
     transaction.nextInBucket = null;
     transaction.older = null;
     transaction.newer = null;
+  }
+
+  /** Returns a cursor before the oldest transaction, which lives as long as the map. */
+  public Cursor createCursor() {
+    Cursor cursor = new Cursor();
+    cursors.add(cursor);
+    return cursor;
   }
 
   /** Frees the memory that only a past burst has needed. */

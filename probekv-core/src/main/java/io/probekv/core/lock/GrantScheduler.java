@@ -1,5 +1,6 @@
 package io.probekv.core.lock;
 
+import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.KeyView;
@@ -24,9 +25,6 @@ final class GrantScheduler {
 
   /** Keeps the inheritance in one queue linear in its length. */
   private static final int MAX_CHECKED_WAITER_COUNT = 32;
-
-  /** A visit of all contended locks is repeated a millisecond later for each this many. */
-  private static final int LOCKS_PER_VISIT_DELAY_MS = 100;
 
   final LockIndex locks = new LockIndex();
   final Set<Lock> contendedLocks = new LinkedHashSet<>();
@@ -72,7 +70,7 @@ final class GrantScheduler {
   }
 
   long getMinVisitIntervalMs() {
-    return contendedLocks.size() / LOCKS_PER_VISIT_DELAY_MS;
+    return Interval.computePeriodMs(0, contendedLocks.size());
   }
 
   void tick() {

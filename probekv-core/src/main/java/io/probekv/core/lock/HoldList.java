@@ -48,6 +48,11 @@ public abstract class HoldList {
     return firstHold;
   }
 
+  /** Returns the oldest hold of another owner than {@code owner}, or null. */
+  public final @Nullable Hold findFirstHoldExcept(@Nullable LockOwner owner) {
+    return firstHold != null && firstHold.owner == owner ? firstHold.next : firstHold;
+  }
+
   /** Returns a copy of the list. */
   public final List<Hold> listHolds() {
     List<Hold> holds = new ArrayList<>(holdCount);

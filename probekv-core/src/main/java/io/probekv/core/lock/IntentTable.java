@@ -1,5 +1,6 @@
 package io.probekv.core.lock;
 
+import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.Loop;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.TxnId;
@@ -31,6 +32,7 @@ public final class IntentTable {
   private record Entry(Map<Lock, Waiter> waitersByLock, long expiryMs) {}
 
   private final Loop loop;
+  private final Interval expiryInterval = new Interval(0);
   private final GrantScheduler scheduler;
   private final Map<WaitKey, Entry> entries = new LinkedHashMap<>();
   private final Set<Lock> locks = new LinkedHashSet<>();
@@ -104,6 +106,9 @@ public final class IntentTable {
   }
 
   void removeExpiredIntents() {
+    if (!expiryInterval.tryStart(loop.getMonotonicMs(), entries.size())) {
+      return;
+    }
     for (Iterator<Entry> iterator = entries.values().iterator(); iterator.hasNext(); ) {
       Entry entry = iterator.next();
       if (entry.expiryMs() <= loop.getMonotonicMs()) {

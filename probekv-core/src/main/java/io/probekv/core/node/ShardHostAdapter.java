@@ -34,7 +34,7 @@ final class ShardHostAdapter implements LocalShards {
   @Override
   public long getCommitCount(int shardId) {
     Shard shard = shardHost.findShard(shardId);
-    return shard == null ? 0 : shard.getStats().commitCount();
+    return shard == null ? 0 : shard.getCommitCount();
   }
 
   @Override

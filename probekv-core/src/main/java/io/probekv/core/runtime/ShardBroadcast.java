@@ -13,10 +13,9 @@ public final class ShardBroadcast {
   public static void sendToReplicas(Loop loop, ShardRouter router, ShardMessage message) {
     Set<Integer> serverIds = new TreeSet<>();
     serverIds.add(router.getLeader(message.shardId()));
-    for (ShardInfo shard : router.getClusterMap().shards()) {
-      if (shard.id() == message.shardId()) {
-        serverIds.addAll(shard.replicas());
-      }
+    ShardInfo shard = router.findGroup(message.shardId());
+    if (shard != null) {
+      serverIds.addAll(shard.replicas());
     }
     serverIds.remove(0);
     serverIds.forEach(serverId -> loop.send(serverId, message));

@@ -171,6 +171,10 @@ public final class Shard implements StateMachine {
     return leader != null && leader.getLocks().hasLargeLoad();
   }
 
+  public long getCommitCount() {
+    return state.getCommitCount();
+  }
+
   public ShardStats getStats() {
     List<ShardStats.Blocker> blockers =
         leader == null

@@ -39,6 +39,7 @@ public final class MapRouter implements ShardRouter {
     map = newMap;
   }
 
+  @Override
   public @Nullable ShardInfo findGroup(int groupId) {
     return map.findGroup(groupId);
   }

@@ -1,5 +1,6 @@
 package io.probekv.core.shard.drain;
 
+import io.probekv.core.runtime.Interval;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.locking.ShardTransaction;
 import io.probekv.core.shard.locking.TransactionRegistry;
@@ -75,7 +76,11 @@ public final class TransferDrain {
               context.environment.shutdownHolders.merge(txnId, startMs + timeoutMs, Math::min));
     }
     if (getElapsedMs() < timeoutMs && !awaitedIds.isEmpty()) {
-      context.loop.schedule(1, this::pollTransactions);
+      context.loop.schedule(
+          Math.min(
+              timeoutMs - getElapsedMs(),
+              Interval.computePeriodMs(1, registry.getTransactions().size())),
+          this::pollTransactions);
     } else {
       context.log.flushCommands();
       onDrained.run();

@@ -5,6 +5,7 @@ import io.probekv.core.collection.FilteredKeyMap;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.lock.Waiter;
+import io.probekv.core.runtime.Interval;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Condition;
@@ -69,6 +70,7 @@ public final class EarlyRelease {
 
   private final Map<ShardTransaction, ReleasedLocks> locksByWriter = new LinkedHashMap<>();
   private final WriteCursor cursor = new WriteCursor();
+  private final Interval stallCheckInterval = new Interval(0);
   private long pausedUntilMs = Long.MIN_VALUE;
 
   EarlyRelease(LeaderContext context, LockTable<ShardTransaction> table) {
@@ -215,6 +217,9 @@ public final class EarlyRelease {
    * Gives stalled writers their locks back, so that new requests queue, and returns those writers.
    */
   public List<ShardTransaction> restoreStalledWriters() {
+    if (!stallCheckInterval.tryStart(context.loop.getMonotonicMs(), locksByWriter.size())) {
+      return List.of();
+    }
     List<ShardTransaction> stalled = new ArrayList<>(0);
     for (Map.Entry<ShardTransaction, ReleasedLocks> entry : locksByWriter.entrySet()) {
       ShardTransaction writer = entry.getKey();

@@ -1,5 +1,6 @@
 package io.probekv.core.shard.read;
 
+import io.probekv.core.runtime.Interval;
 import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.leader.LeaderContext;
 import io.probekv.core.shard.locking.ShardTransaction;
@@ -24,6 +25,7 @@ public final class QueuedPrepareReporter implements LeaderComponent {
   private final LeaderContext context;
   private final TransactionRegistry registry;
   private final Map<Integer, PendingReport> reportsByShard = new TreeMap<>();
+  private final Interval reportInterval = new Interval(0);
   private boolean isRaisingMaxReadTimestamp;
 
   public QueuedPrepareReporter(LeaderContext context, TransactionRegistry registry) {
@@ -57,7 +59,10 @@ public final class QueuedPrepareReporter implements LeaderComponent {
 
   @Override
   public void tick() {
-    if (isRaisingMaxReadTimestamp || reportsByShard.isEmpty()) {
+    if (isRaisingMaxReadTimestamp
+        || reportsByShard.isEmpty()
+        || !reportInterval.tryStart(
+            context.loop.getMonotonicMs(), registry.getTransactions().size())) {
       return;
     }
     registry.getTransactions().forEach(this::addIfQueued);

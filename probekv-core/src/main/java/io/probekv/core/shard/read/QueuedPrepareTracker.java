@@ -67,7 +67,10 @@ public final class QueuedPrepareTracker implements LeaderComponent {
     if (nowMs < nextRoundMs) {
       return;
     }
-    nextRoundMs = nowMs + ROUND_INTERVAL_MS + context.loop.getTimeoutExtensionMs() / 2;
+    nextRoundMs =
+        nowMs
+            + Interval.computePeriodMs(ROUND_INTERVAL_MS, registry.getTransactions().size())
+            + context.loop.getTimeoutExtensionMs() / 2;
     if (barrier.hasBlockedReads() || context.feed.hasReaders()) {
       updateParticipants(nowMs);
       sendQueries(nowMs);

@@ -186,11 +186,7 @@ public final class ContentionSampler {
   /** Returns the earliest holder, other than one that heads the queue to upgrade its own hold. */
   static @Nullable ShardTransaction findBlocker(Lock lock) {
     Waiter head = lock.getHead();
-    for (Hold hold : lock.listHolds()) {
-      if (head == null || hold.getOwner() != head.getOwner()) {
-        return (ShardTransaction) hold.getOwner();
-      }
-    }
-    return null;
+    Hold hold = lock.findFirstHoldExcept(head == null ? null : head.getOwner());
+    return hold == null ? null : (ShardTransaction) hold.getOwner();
   }
 }

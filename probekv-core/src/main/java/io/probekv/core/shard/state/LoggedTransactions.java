@@ -43,7 +43,14 @@ public final class LoggedTransactions {
   private final OutcomeLedger ledger;
   private final TransactionMap<PreparedTransaction> prepared = new TransactionMap<>();
   private final Map<TxnId, ShardCommand.Fence> fences = new LinkedHashMap<>();
+  private final TransactionMap<PreparedTransaction>.Cursor detachCursor = prepared.createCursor();
+  private final TransactionMap<PreparedTransaction>.Cursor chargeCursor = prepared.createCursor();
   private long minStartTimestamp;
+  private long tickCount;
+  private long chargedBytes;
+  private long maxInitialTimestamp;
+  private int outOfOrderCount;
+  private int ttlPrepareCount;
 
   LoggedTransactions(Store store, int shardId, ShardMetadata metadata) {
     this.shardId = shardId;
@@ -85,28 +92,31 @@ public final class LoggedTransactions {
     return fences.size() * FENCE_BYTES;
   }
 
-  /** Estimates the heap of the leading prepares that are older than {@code timestamp}. */
+  /**
+   * Estimates the heap of the leading prepares that were older than any {@code timestamp} so far.
+   */
   public long estimatePrepareBytesBefore(long timestamp) {
-    return prepared.stream()
-        .takeWhile(transaction -> transaction.prepare.timestamp() < timestamp)
-        .mapToLong(transaction -> Costs.estimateOperations(transaction.prepare.writes()))
-        .sum();
+    PreparedTransaction transaction;
+    while ((transaction = chargeCursor.pollIf(next -> next.initialTimestamp < timestamp)) != null) {
+      transaction.chargedBytes = Costs.estimateOperations(transaction.prepare.writes());
+      chargedBytes += transaction.chargedBytes;
+    }
+    return chargedBytes;
   }
 
   /** Is called at each tick, and frees the log entries of the prepares that wait for long. */
   public void detachWaitingPrepares() {
     prepared.trimMemory();
-    for (PreparedTransaction transaction : prepared) {
-      if (++transaction.waitedTickCount == MAX_ATTACHED_TICKS) {
-        transaction.detachPrepare();
-      }
+    long maxTickCount = ++tickCount - MAX_ATTACHED_TICKS;
+    PreparedTransaction transaction;
+    while ((transaction = detachCursor.pollIf(next -> next.addedTickCount <= maxTickCount))
+        != null) {
+      transaction.detachPrepare();
     }
   }
 
   public boolean hasPrepareWithTtl() {
-    return prepared.stream()
-        .anyMatch(
-            transaction -> transaction.prepare.shardTime() != ShardCommand.Prepare.NO_SHARD_TIME);
+    return ttlPrepareCount > 0;
   }
 
   /** Returns whether another outcome than {@code logged} was applied ahead of the log. */
@@ -215,6 +225,8 @@ public final class LoggedTransactions {
     PreparedTransaction transaction = prepared.findTransaction(txnId);
     if (transaction != null) {
       prepared.removeTransaction(transaction);
+      chargedBytes -= transaction.chargedBytes;
+      countPrepare(transaction, -1);
     }
     return transaction;
   }
@@ -235,6 +247,9 @@ public final class LoggedTransactions {
   long computeResolvedTimestamp(long closedTimestamp) {
     long resolvedTimestamp = closedTimestamp;
     for (PreparedTransaction transaction : prepared) {
+      if (outOfOrderCount == 0 && transaction.initialTimestamp > resolvedTimestamp) {
+        break;
+      }
       if (!transaction.isDecided()) {
         resolvedTimestamp =
             Math.min(
@@ -252,12 +267,22 @@ public final class LoggedTransactions {
           "transaction " + prepare.txnId() + " is prepared twice on shard " + shardId);
     }
     prepared.addTransaction(transaction);
+    transaction.addedTickCount = tickCount;
+    transaction.isOutOfOrder = transaction.initialTimestamp < maxInitialTimestamp;
+    maxInitialTimestamp = Math.max(maxInitialTimestamp, transaction.initialTimestamp);
+    countPrepare(transaction, 1);
     for (int i = 0; i < prepare.dependencies().size(); i++) {
       PreparedTransaction writer = prepared.findTransaction(prepare.dependencies().get(i));
       if (writer != null) {
         writer.addDependent(transaction);
       }
     }
+  }
+
+  /** {@code sign} is 1 for a prepare that is added, and -1 for one that is removed. */
+  private void countPrepare(PreparedTransaction transaction, int sign) {
+    outOfOrderCount += transaction.isOutOfOrder ? sign : 0;
+    ttlPrepareCount += transaction.hasTtl() ? sign : 0;
   }
 
   /** Keeps the fence of a transaction's latest attempt, which refuses the earlier ones too. */

@@ -17,10 +17,18 @@ final class PreparedTransaction extends TransactionMap.Node {
   /** Another participant has reported that it votes after this timestamp. It is not stored. */
   long queuedTimestamp;
 
-  int waitedTickCount;
+  /** The prepare's timestamp when it was added. Its dependencies can only raise it. */
+  final long initialTimestamp;
+
+  /** Whether an earlier prepare had a later {@link #initialTimestamp}. */
+  boolean isOutOfOrder;
+
+  long addedTickCount;
+  long chargedBytes;
 
   PreparedTransaction(ShardCommand.Prepare prepare) {
     super(prepare.txnId());
+    initialTimestamp = prepare.timestamp();
     this.prepare = prepare;
   }
 
@@ -28,6 +36,10 @@ final class PreparedTransaction extends TransactionMap.Node {
   ShardCommand.Prepare detachPrepare() {
     prepare = prepare.detachEntry();
     return prepare;
+  }
+
+  boolean hasTtl() {
+    return prepare.shardTime() != ShardCommand.Prepare.NO_SHARD_TIME;
   }
 
   boolean isDecided() {

@@ -29,6 +29,7 @@ public final class ProgressMonitor {
   private final TransactionTable table;
   private int uncheckedTickCount;
   private int checkedCallCount;
+  private boolean isCheckScheduled;
 
   /** The transactions before this sequence began before the previous tick. */
   private long previousTickSequence;
@@ -53,8 +54,21 @@ public final class ProgressMonitor {
     table.listAdmittedBefore(endSequence).forEach(this::checkProgress);
   }
 
+  /**
+   * Lets the transactions continue that a change of a shard may have unblocked. A failover changes
+   * hundreds, so they share one check in a turn, and many transactions await the periodic one.
+   */
   public void checkAllTransactions() {
-    table.streamAdmitted().forEach(this::checkProgress);
+    if (!isCheckScheduled && table.getAdmittedCount() <= TRANSACTIONS_PER_TICK) {
+      isCheckScheduled = true;
+      context
+          .loop()
+          .runAtTurnEnd(
+              () -> {
+                isCheckScheduled = false;
+                table.streamAdmitted().forEach(this::checkProgress);
+              });
+    }
   }
 
   private void checkProgress(Transaction transaction) {
