@@ -5,9 +5,9 @@ import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.ShardMessage;
 
 /**
- * Decides what the queue of a stalled loop or peer drops. Calls and their responses go first: they
- * add work, and coordinators resend them. Raft, detector and abort messages end work, so they have
- * twice the room.
+ * Decides what the queue of a stalled loop or peer drops. Calls, their responses and queries go
+ * first: they add work, and their senders repeat them. Raft, detector and abort messages end work,
+ * so they have twice the room.
  */
 public final class DropPolicy {
   private DropPolicy() {}
@@ -23,6 +23,7 @@ public final class DropPolicy {
     return (message instanceof ShardMessage.Call
             && !(message instanceof ShardMessage.Cancel
                 || message instanceof ShardMessage.Withdraw))
+        || message instanceof ShardMessage.Query
         || (message instanceof CoordinatorMessage.Response
             && !(message instanceof CoordinatorMessage.Voted));
   }

@@ -9,11 +9,12 @@ import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +36,6 @@ public final class AttemptFencer {
 
   private static final int MAX_UNAPPLIED_FENCES = 10_000;
 
-  /** Further listeners are dropped; their senders ask again. */
-  private static final int MAX_FENCE_LISTENERS = 4;
-
   private record AttemptId(TxnId txnId, long startTimestamp) {}
 
   private final LeaderContext context;
@@ -46,7 +44,7 @@ public final class AttemptFencer {
   private final Voter voter;
 
   /** The fences that are in the log and not yet applied, each with the listeners for its vote. */
-  private final Map<AttemptId, List<Consumer<Vote>>> unappliedFences = new HashMap<>();
+  private final Map<AttemptId, Set<Consumer<Vote>>> unappliedFences = new HashMap<>();
 
   AttemptFencer(LeaderContext context, TransactionRegistry registry, Voter voter) {
     this.context = context;
@@ -99,7 +97,7 @@ public final class AttemptFencer {
     forceVote(
         new ShardCommand.Fence(withdraw.txnId(), startTimestamp, Voter.WITHDRAWN),
         wasQueued,
-        vote -> voter.sendVote(withdraw, vote, false));
+        voter.createVoteSender(withdraw, false));
   }
 
   /**
@@ -139,7 +137,7 @@ public final class AttemptFencer {
     forceVote(
         new ShardCommand.Fence(cancel.txnId(), cancel.startTimestamp(), CANCELLED),
         wasQueued,
-        vote -> voter.sendVote(cancel, vote, false));
+        voter.createVoteSender(cancel, false));
   }
 
   /**
@@ -159,7 +157,7 @@ public final class AttemptFencer {
         && (transaction.getPhase() == ShardTransaction.Phase.PREPARING
             || transaction.isVotePending())) {
       if (transaction.getRequest() == null) {
-        transaction.addVoteListener(vote -> voter.sendVote(request, vote, true));
+        transaction.addVoteListener(voter.createVoteSender(request, true));
       }
       return true;
     }
@@ -172,10 +170,11 @@ public final class AttemptFencer {
 
   /**
    * Passes this shard's vote to {@code onVote}, after logging {@code fence} if it has none. There
-   * may be no answer while the vote is pending; the sender asks again.
+   * may be no answer while the vote is pending; the sender asks again, with an equal {@code
+   * onVote}. Returns whether it has passed the vote already.
    */
-  public void forceVote(ShardCommand.Fence fence, Consumer<Vote> onVote) {
-    forceVote(
+  public boolean forceVote(ShardCommand.Fence fence, Consumer<Vote> onVote) {
+    return forceVote(
         fence, isQueued(registry.findTransaction(fence.txnId()), fence.startTimestamp()), onVote);
   }
 
@@ -183,15 +182,15 @@ public final class AttemptFencer {
    * {@code wasQueued} is whether this leader has accepted the attempt's prepare and not logged it.
    * The attempt then has no vote that could have been forgotten, however old it is.
    */
-  private void forceVote(ShardCommand.Fence fence, boolean wasQueued, Consumer<Vote> onVote) {
+  private boolean forceVote(ShardCommand.Fence fence, boolean wasQueued, Consumer<Vote> onVote) {
     ShardTransaction transaction = endEarlierAttempt(fence.txnId(), fence.startTimestamp());
     if (transaction != null && transaction.getStartTimestamp() > fence.startTimestamp()) {
       onVote.accept(Voter.WITHDRAWN);
-      return;
+      return true;
     }
     if (transaction != null && transaction.isVotePending()) {
       transaction.addVoteListener(onVote);
-      return;
+      return false;
     }
     if (transaction != null
         && transaction.getPrepare() == null
@@ -199,25 +198,26 @@ public final class AttemptFencer {
       registry.releaseTransaction(transaction);
     }
     AttemptId attemptId = new AttemptId(fence.txnId(), fence.startTimestamp());
-    List<Consumer<Vote>> listeners = unappliedFences.get(attemptId);
+    Set<Consumer<Vote>> listeners = unappliedFences.get(attemptId);
     Vote vote =
         wasQueued || listeners != null
             ? state.getTransactions().findRetainedVote(fence.txnId(), fence.startTimestamp())
             : state.getTransactions().findVote(fence.txnId(), fence.startTimestamp());
     if (vote != null) {
       onVote.accept(vote);
-      return;
+      return true;
     }
-    if (listeners != null && listeners.size() < MAX_FENCE_LISTENERS) {
+    if (listeners != null) {
       listeners.add(onVote);
-    } else if (listeners == null && unappliedFences.size() < MAX_UNAPPLIED_FENCES) {
-      unappliedFences.put(attemptId, new ArrayList<>(List.of(onVote)));
+    } else if (unappliedFences.size() < MAX_UNAPPLIED_FENCES) {
+      unappliedFences.put(attemptId, new LinkedHashSet<>(List.of(onVote)));
       context.log.appendCommand(
           fence,
           () ->
               Objects.requireNonNull(unappliedFences.remove(attemptId))
                   .forEach(listener -> listener.accept(fence.vote())));
     }
+    return false;
   }
 
   private void fenceAcceptedPrepare(ShardCommand.Fence fence, Consumer<Vote> onVote) {

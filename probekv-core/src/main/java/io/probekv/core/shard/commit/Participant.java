@@ -21,10 +21,10 @@ import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,7 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
   private final PrepareBuilder builder;
   private final Voter voter;
   private final AttemptFencer fencer;
-  private IntOpenHashSet unresolvedShardIds = new IntOpenHashSet();
+  private IntPredicate isStalledShard = shardId -> false;
 
   public Participant(LeaderContext context) {
     this.context = context;
@@ -99,11 +99,9 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
     return locks;
   }
 
-  /**
-   * Refuses new transactions with any of {@code shardIds}, which already leave too many in doubt.
-   */
-  public void setUnresolvedShards(IntOpenHashSet shardIds) {
-    unresolvedShardIds = shardIds;
+  /** Sets the test for a participant that leaves transactions in doubt. */
+  public void setStalledShards(IntPredicate isStalledShard) {
+    this.isStalledShard = isStalledShard;
   }
 
   /**
@@ -310,7 +308,7 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
       return "refuses writes because its leader's disk is full";
     }
     for (int shardId : request.participants()) {
-      if (unresolvedShardIds.contains(shardId)) {
+      if (isStalledShard.test(shardId)) {
         return "has too many transactions in doubt because shard " + shardId + " does not vote";
       }
     }

@@ -17,6 +17,7 @@ import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * A shard leader's side of the one-round commit: logs prepares, votes, and applies outcomes.
@@ -38,6 +39,15 @@ public final class Voter {
 
   private record DependencyOutcome(
       ShardTransaction dependent, ShardTransaction writer, boolean committed) {}
+
+  /** Equal listeners are registered once, however often a call is resent. */
+  private record VoteSender(Voter voter, TxnId txnId, int waitId, boolean blocksOthers)
+      implements Consumer<Vote> {
+    @Override
+    public void accept(Vote vote) {
+      voter.sendVote(txnId, waitId, vote, blocksOthers);
+    }
+  }
 
   private final LeaderContext context;
   private final ShardState state;
@@ -317,12 +327,20 @@ public final class Voter {
     transaction.notifyVoteListeners(vote);
   }
 
+  Consumer<Vote> createVoteSender(ShardMessage.Call call, boolean blocksOthers) {
+    return new VoteSender(this, call.txnId(), call.waitId(), blocksOthers);
+  }
+
   void sendVote(ShardMessage.Call call, Vote vote, boolean blocksOthers) {
+    sendVote(call.txnId(), call.waitId(), vote, blocksOthers);
+  }
+
+  private void sendVote(TxnId txnId, int waitId, Vote vote, boolean blocksOthers) {
     context.loop.send(
-        call.txnId().serverId(),
+        txnId.serverId(),
         new CoordinatorMessage.Voted(
-            call.txnId(),
-            call.waitId(),
+            txnId,
+            waitId,
             WITHDRAWN.equals(vote) ? REPEATED_WITHDRAWAL : vote,
             blocksOthers,
             context.loop.getQueueingDelayMicros()));

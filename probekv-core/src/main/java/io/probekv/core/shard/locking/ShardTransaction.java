@@ -13,7 +13,6 @@ import io.probekv.protocol.Write;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -55,9 +54,6 @@ public final class ShardTransaction extends LockOwner implements StripeWriter {
   public interface ReleaseListener {
     void onLocksReleased();
   }
-
-  /** Older listeners are dropped; their senders ask again. */
-  private static final int MAX_VOTE_LISTENERS = 16;
 
   /** The cost of about 3,000 locks, which is one round of a large read. */
   private static final long MIN_LARGE_BYTES = 1 << 20;
@@ -116,7 +112,7 @@ public final class ShardTransaction extends LockOwner implements StripeWriter {
   private @Nullable Int2LongOpenHashMap recoveredVotes;
 
   private @Nullable Set<ReleaseListener> releaseListeners;
-  private @Nullable ArrayDeque<Consumer<Vote>> voteListeners;
+  private @Nullable Set<Consumer<Vote>> voteListeners;
   private int lastMark;
   private long readKeyCount;
   private long readKeyBytes;
@@ -339,17 +335,16 @@ public final class ShardTransaction extends LockOwner implements StripeWriter {
     }
   }
 
+  /** The listener for a repeated message must equal that for its original. */
   public void addVoteListener(Consumer<Vote> listener) {
     if (voteListeners == null) {
-      voteListeners = new ArrayDeque<>();
-    } else if (voteListeners.size() == MAX_VOTE_LISTENERS) {
-      voteListeners.remove();
+      voteListeners = new LinkedHashSet<>(2);
     }
     voteListeners.add(listener);
   }
 
   public void notifyVoteListeners(Vote vote) {
-    ArrayDeque<Consumer<Vote>> listeners = voteListeners;
+    Set<Consumer<Vote>> listeners = voteListeners;
     voteListeners = null;
     if (listeners != null) {
       listeners.forEach(listener -> listener.accept(vote));

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.probekv.core.lock.Lock;
 import io.probekv.core.lock.LockOwner;
 import io.probekv.core.lock.Waiter;
+import io.probekv.core.runtime.Loop;
 import io.probekv.core.shard.commit.Participant;
 import io.probekv.core.shard.environment.LeaderComponent;
 import io.probekv.core.shard.leader.LeaderContext;
@@ -18,15 +19,11 @@ import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.protocol.peer.Vote;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,15 +31,6 @@ import org.jspecify.annotations.Nullable;
  * participants.
  */
 public final class InDoubtResolver implements LeaderComponent {
-  /**
-   * With this many transactions waiting for one shard's vote, no more are prepared together with
-   * it.
-   */
-  private static final int MAX_IN_DOUBT_PER_SHARD = 1000;
-
-  /** A participant that is slow to answer must not get the same query at every owner check. */
-  private static final int CHECKS_PER_QUERY = 3;
-
   /**
    * After this many owner checks without its coordinator, a failover no longer explains why a
    * transaction is in doubt.
@@ -60,19 +48,31 @@ public final class InDoubtResolver implements LeaderComponent {
           ErrorCode.UNAVAILABLE,
           "had not prepared the transaction when another participant began recovery");
 
+  /** Equal listeners are registered once, however often a query is repeated. */
+  private record ReportSender(Loop loop, int serverId, ShardMessage.QueryVote query)
+      implements Consumer<Vote> {
+    @Override
+    public void accept(@Nullable Vote vote) {
+      loop.send(
+          serverId,
+          new ShardMessage.VoteReport(
+              query.senderShardId(), query.shardId(), query.txnId(), query.startTimestamp(), vote));
+    }
+  }
+
   private final LeaderContext context;
   private final Participant participant;
   private final LockService locks;
   private final TransactionRegistry registry;
   private final Counter recoveredCounter;
   private final VoteQueries queries;
-  private Map<Integer, List<ShardTransaction>> inDoubtByMissingVote = new HashMap<>();
   private int inDoubtCount;
 
   public InDoubtResolver(LeaderContext context, Participant participant) {
     this.context = context;
-    this.queries = new VoteQueries(context);
+    this.queries = new VoteQueries(context, this::isNeeded);
     this.participant = participant;
+    participant.setStalledShards(queries::isStalled);
     this.locks = participant.getLocks();
     this.registry = locks.getRegistry();
     this.recoveredCounter = context.loop.getMeters().counter("probekv.transactions.recovered");
@@ -88,37 +88,60 @@ public final class InDoubtResolver implements LeaderComponent {
     if (message instanceof ShardMessage.QueryVote query) {
       answerQuery(senderId, query);
     } else {
-      handleReport(senderId, (ShardMessage.VoteReport) message);
+      ShardMessage.VoteReport report = (ShardMessage.VoteReport) message;
+      applyReport(report);
+      queries.recordAnswer(senderId, report);
     }
+  }
+
+  @Override
+  public void tick() {
+    queries.tick();
   }
 
   public int getInDoubtCount() {
     return inDoubtCount;
   }
 
+  /**
+   * Counts an owner check that found {@code transaction} in doubt. The first starts its queries.
+   */
   void queryVotes(ShardTransaction transaction) {
-    if (transaction.recordInDoubtCheck() % CHECKS_PER_QUERY != 0) {
+    if (transaction.recordInDoubtCheck() > 0) {
       return;
     }
-    if (transaction.getPhase() == ShardTransaction.Phase.DEPENDENT) {
-      // A chain of dependencies must not take one check period per member.
-      transaction.addVoteListener(vote -> queryVotes(transaction));
+    if (transaction.isVotePending()) {
+      transaction.addVoteListener(vote -> addQueries(transaction));
+    } else {
+      addQueries(transaction);
     }
-    sendQueries(transaction);
   }
 
-  /** Asks for the missing votes of {@code transaction}, without counting an owner check. */
-  void sendQueries(ShardTransaction transaction) {
-    forEachMissingVote(transaction, shardId -> sendQuery(transaction, shardId));
-  }
-
-  private void sendQuery(ShardTransaction transaction, int shardId) {
-    if (!needsVote(transaction, shardId)) {
+  private void addQueries(ShardTransaction transaction) {
+    if (transaction.getPhase() != ShardTransaction.Phase.PREPARED) {
       return;
     }
-    queries.sendQuery(
-        new ShardMessage.QueryVote(
-            shardId, context.shardId, transaction.getTxnId(), transaction.getStartTimestamp()));
+    int[] participants = Objects.requireNonNull(transaction.getPrepare()).participants();
+    for (int shardId : asksForOutcome(participants) ? new int[] {participants[0]} : participants) {
+      if (shardId != context.shardId) {
+        queries.addQuery(
+            new ShardMessage.QueryVote(
+                shardId, context.shardId, transaction.getTxnId(), transaction.getStartTimestamp()));
+      }
+    }
+  }
+
+  private boolean asksForOutcome(int[] participants) {
+    return participants.length > MAX_SYMMETRIC_PARTICIPANTS && participants[0] != context.shardId;
+  }
+
+  private boolean isNeeded(ShardMessage.QueryVote query) {
+    ShardTransaction transaction = registry.findTransaction(query.txnId());
+    return transaction != null
+        && transaction.getPhase() == ShardTransaction.Phase.PREPARED
+        && transaction.getStartTimestamp() == query.startTimestamp()
+        && (!transaction.hasRecoveredVote(query.shardId())
+            || asksForOutcome(Objects.requireNonNull(transaction.getPrepare()).participants()));
   }
 
   /**
@@ -134,23 +157,7 @@ public final class InDoubtResolver implements LeaderComponent {
 
   /** Takes note of all transactions whose coordinator is currently gone. */
   void recordInDoubt(List<ShardTransaction> transactions) {
-    inDoubtCount = 0;
-    inDoubtByMissingVote = new HashMap<>();
-    IntOpenHashSet unresolvedShardIds = new IntOpenHashSet();
-    for (ShardTransaction transaction : transactions) {
-      inDoubtCount += transaction.isReleased() ? 0 : 1;
-      forEachMissingVote(
-          transaction,
-          shardId -> {
-            List<ShardTransaction> waiting =
-                inDoubtByMissingVote.computeIfAbsent(shardId, unused -> new ArrayList<>());
-            waiting.add(transaction);
-            if (waiting.size() >= MAX_IN_DOUBT_PER_SHARD) {
-              unresolvedShardIds.add(shardId);
-            }
-          });
-    }
-    participant.setUnresolvedShards(unresolvedShardIds);
+    inDoubtCount = (int) transactions.stream().filter(next -> !next.isReleased()).count();
     abortBlockingWaiters(transactions);
   }
 
@@ -195,35 +202,24 @@ public final class InDoubtResolver implements LeaderComponent {
 
     // A queued prepare keeps waiting while its coordinator answers this shard. The sender asks
     // again.
-    if (transaction == null
-        || transaction.getPhase() != ShardTransaction.Phase.PREPARING
-        || transaction.getStartTimestamp() != query.startTimestamp()) {
-      participant
-          .getFencer()
-          .forceVote(
-              new ShardCommand.Fence(query.txnId(), query.startTimestamp(), FENCED),
-              vote -> sendReport(senderId, query, vote));
-    }
-    if (transaction != null && !transaction.isReleased()) {
+    boolean isQueued =
+        transaction != null
+            && transaction.getPhase() == ShardTransaction.Phase.PREPARING
+            && transaction.getStartTimestamp() == query.startTimestamp();
+    ReportSender sender = new ReportSender(context.loop, senderId, query);
+    boolean hasSentVote =
+        !isQueued
+            && participant
+                .getFencer()
+                .forceVote(
+                    new ShardCommand.Fence(query.txnId(), query.startTimestamp(), FENCED), sender);
+    if (!hasSentVote && transaction != null && !transaction.isReleased()) {
       // The vote may take long, and the sender withholds its other queries until it has an answer.
-      sendReport(senderId, query, null);
+      sender.accept(null);
     }
   }
 
-  private void sendReport(int serverId, ShardMessage.QueryVote query, @Nullable Vote vote) {
-    context.loop.send(
-        serverId,
-        new ShardMessage.VoteReport(
-            query.senderShardId(), context.shardId, query.txnId(), query.startTimestamp(), vote));
-  }
-
-  private void handleReport(int senderId, ShardMessage.VoteReport report) {
-    if (queries.recordAnswer(report.senderShardId(), senderId)) {
-      for (ShardTransaction waiting :
-          inDoubtByMissingVote.getOrDefault(report.senderShardId(), List.of())) {
-        sendQuery(waiting, report.senderShardId());
-      }
-    }
+  private void applyReport(ShardMessage.VoteReport report) {
     if (report.vote() == null) {
       return;
     }
@@ -259,21 +255,5 @@ public final class InDoubtResolver implements LeaderComponent {
   private void decideTransaction(ShardTransaction transaction, long commitTimestamp) {
     recoveredCounter.increment();
     participant.getVoter().decideTransaction(transaction.getTxnId(), commitTimestamp);
-  }
-
-  private void forEachMissingVote(ShardTransaction transaction, IntConsumer action) {
-    if (transaction.getPhase() != ShardTransaction.Phase.PREPARED) {
-      return;
-    }
-    int[] participants = Objects.requireNonNull(transaction.getPrepare()).participants();
-    if (participants.length > MAX_SYMMETRIC_PARTICIPANTS && participants[0] != context.shardId) {
-      action.accept(participants[0]);
-      return;
-    }
-    for (int shardId : participants) {
-      if (shardId != context.shardId && !transaction.hasRecoveredVote(shardId)) {
-        action.accept(shardId);
-      }
-    }
   }
 }

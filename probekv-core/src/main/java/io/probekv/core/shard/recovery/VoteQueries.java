@@ -1,69 +1,181 @@
 package io.probekv.core.shard.recovery;
 
 import io.probekv.core.flow.PeerHealth;
+import io.probekv.core.runtime.Interval;
 import io.probekv.core.runtime.ShardBroadcast;
 import io.probekv.core.shard.leader.LeaderContext;
-import io.probekv.protocol.peer.ShardMessage;
-import java.util.HashMap;
-import java.util.Map;
+import io.probekv.protocol.peer.ShardMessage.QueryVote;
+import io.probekv.protocol.peer.ShardMessage.VoteReport;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.objects.ObjectSortedSet;
+import java.util.function.Predicate;
 
 /**
- * Sends a shard's recovery queries. A participant that has not answered lately gets one query at a
- * time, with backoff, however many transactions wait for it: it may be unresponsive because of its
- * load.
+ * Sends a shard's recovery queries, and repeats each until its vote is no longer needed. The
+ * participant may be slow because of its load, so its answers pace the queries: it has a window of
+ * unanswered ones, and without progress it gets only probes, with backoff. See
+ * journal/decisions/bounded-backlog.md.
  */
 final class VoteQueries {
-  /**
-   * Exceeds one period of the owner check, so that an answer lets the next period's queries
-   * through.
-   */
-  private static final long ANSWER_LIFETIME_MS = 400;
+  /** The window grows by one with each vote, and is this again after a probe. */
+  private static final int MIN_WINDOW = 16;
 
-  private static final class Target {
-    int leaderId;
-    long answerExpiryMs;
-    final PeerHealth health = new PeerHealth();
-  }
+  private static final int MAX_WINDOW = 1024;
 
-  private final LeaderContext context;
-  private final Map<Integer, Target> targetsByShardId = new HashMap<>();
+  /** A query of this age is presumed lost once the participant answers another. */
+  private static final long LOSS_TIMEOUT_MS = 250;
 
-  VoteQueries(LeaderContext context) {
-    this.context = context;
-  }
+  /** A probe also repeats one of this many queries that were answered without the needed vote. */
+  private static final int DEFERRED_PER_REPETITION = 16;
 
-  void sendQuery(ShardMessage.QueryVote query) {
-    long nowMs = context.loop.getMonotonicMs();
-    Target target = getTarget(query.shardId());
-    if (nowMs < target.answerExpiryMs) {
-      context.loop.send(target.leaderId, query);
-      return;
+  /** Lengthens the interval of probes, unless a server has just failed. */
+  private static final long IDLE_BACKOFF_MS = 500;
+
+  private static final long TICK_PERIOD_MS = 50;
+
+  /** The queries for one participant. Each is in one of three queues, oldest first. */
+  private final class Target {
+    private final ObjectLinkedOpenHashSet<QueryVote> unsent = new ObjectLinkedOpenHashSet<>(0);
+    private final Object2LongLinkedOpenHashMap<QueryVote> sendTimesMs =
+        new Object2LongLinkedOpenHashMap<>(0);
+
+    /** The participant has answered these, and usually reports their votes by itself later. */
+    private final ObjectLinkedOpenHashSet<QueryVote> deferred = new ObjectLinkedOpenHashSet<>(0);
+
+    /** Only an answer that ends a query counts. */
+    private final PeerHealth progress = new PeerHealth();
+
+    /** The sender of the latest answer, or 0. */
+    private int leaderId;
+
+    private int window = MIN_WINDOW;
+
+    private void addQuery(QueryVote query) {
+      unsent.add(query);
+      sendQueries();
     }
-    target.health.recordRequest(0, nowMs);
-    target.health.expediteProbe(nowMs);
-    if (target.health.tryStartProbe(
-        context.environment.router.getClusterMap().shards().size(),
-        context.loop.getRepairBackoffMs(),
-        nowMs)) {
+
+    private void recordAnswer(int senderId, QueryVote query) {
+      boolean wasSent = sendTimesMs.keySet().remove(query);
+      if (!wasSent && !unsent.remove(query) && !deferred.remove(query)) {
+        return;
+      }
+      if (isNeeded.test(query)) {
+        deferred.add(query);
+      } else {
+        progress.recordAnswer();
+        if (wasSent) {
+          window = Math.min(MAX_WINDOW, window + 1);
+          repeatDeferred(2);
+        }
+      }
+      long lostBeforeMs =
+          senderId == leaderId
+              ? context.loop.getMonotonicMs() - LOSS_TIMEOUT_MS - context.loop.getRepairBackoffMs()
+              : Long.MAX_VALUE;
+      while (!sendTimesMs.isEmpty() && sendTimesMs.getLong(sendTimesMs.firstKey()) < lostBeforeMs) {
+        unsent.add(sendTimesMs.firstKey());
+        sendTimesMs.removeFirstLong();
+      }
+      leaderId = senderId;
+      sendQueries();
+    }
+
+    private void repeatDeferred(int count) {
+      for (int i = 0; i < count && hasNeededQuery(deferred); i++) {
+        unsent.add(deferred.removeFirst());
+      }
+    }
+
+    /** Returns false if no query is needed any more. */
+    private boolean sendQueries() {
+      if (!(hasNeededQuery(sendTimesMs.keySet())
+          || hasNeededQuery(unsent)
+          || hasNeededQuery(deferred))) {
+        progress.recordAnswer();
+        return false;
+      }
+      long nowMs = context.loop.getMonotonicMs();
+      progress.recordRequest(context.loop.getTimeoutExtensionMs(), nowMs);
+      if (leaderId == 0) {
+        progress.expediteProbe(nowMs);
+      }
+      if (progress.isProbeDue(nowMs)) {
+        sendProbe(nowMs);
+      }
+      while (leaderId != 0 && sendTimesMs.size() < window && hasNeededQuery(unsent)) {
+        QueryVote query = unsent.removeFirst();
+        sendTimesMs.put(query, nowMs);
+        context.loop.send(leaderId, query);
+      }
+      return true;
+    }
+
+    /** Sends one query to every replica, since the leader may have changed. */
+    private void sendProbe(long nowMs) {
+      progress.tryStartProbe(
+          context.environment.router.getClusterMap().shards().size(),
+          context.loop.getRepairBackoffMs()
+              + (context.loop.getPeerMonitor().hasUnresponsivePeers() ? 0 : IDLE_BACKOFF_MS),
+          nowMs);
+      window = MIN_WINDOW;
+      repeatDeferred(1 + deferred.size() / DEFERRED_PER_REPETITION);
+      QueryVote query =
+          sendTimesMs.isEmpty() && hasNeededQuery(unsent)
+              ? unsent.removeFirst()
+              : sendTimesMs.firstKey();
+      sendTimesMs.putAndMoveToLast(query, nowMs);
       ShardBroadcast.sendToReplicas(context.loop, context.environment.router, query);
     }
   }
 
-  /**
-   * Records an answer from the leader of {@code shardId}, and returns whether queries to it were
-   * withheld.
-   */
-  boolean recordAnswer(int shardId, int leaderId) {
-    long nowMs = context.loop.getMonotonicMs();
-    Target target = getTarget(shardId);
-    boolean wasUnresponsive = nowMs >= target.answerExpiryMs;
-    target.leaderId = leaderId;
-    target.answerExpiryMs = nowMs + ANSWER_LIFETIME_MS + context.loop.getRepairBackoffMs();
-    target.health.recordAnswer();
-    return wasUnresponsive;
+  private final LeaderContext context;
+  private final Predicate<QueryVote> isNeeded;
+  private final Int2ObjectLinkedOpenHashMap<Target> targetsByShardId =
+      new Int2ObjectLinkedOpenHashMap<>();
+  private final Interval tickInterval = new Interval(TICK_PERIOD_MS);
+
+  VoteQueries(LeaderContext context, Predicate<QueryVote> isNeeded) {
+    this.context = context;
+    this.isNeeded = isNeeded;
   }
 
-  private Target getTarget(int shardId) {
-    return targetsByShardId.computeIfAbsent(shardId, unused -> new Target());
+  /** Takes each query once. */
+  void addQuery(QueryVote query) {
+    targetsByShardId.computeIfAbsent(query.shardId(), unused -> new Target()).addQuery(query);
+  }
+
+  /** Takes {@code report} from the server {@code senderId}, after its vote has had its effect. */
+  void recordAnswer(int senderId, VoteReport report) {
+    Target target = targetsByShardId.get(report.senderShardId());
+    if (target != null) {
+      target.recordAnswer(
+          senderId,
+          new QueryVote(
+              report.senderShardId(), context.shardId, report.txnId(), report.startTimestamp()));
+    }
+  }
+
+  /** Returns whether {@code shardId} has provided none of the needed votes for 2 s. */
+  boolean isStalled(int shardId) {
+    Target target = targetsByShardId.get(shardId);
+    return target != null && target.progress.isUnavailable(context.loop.getMonotonicMs());
+  }
+
+  void tick() {
+    if (!targetsByShardId.isEmpty()
+        && tickInterval.tryStart(context.loop.getMonotonicMs(), targetsByShardId.size())) {
+      targetsByShardId.values().removeIf(target -> !target.sendQueries());
+    }
+  }
+
+  /** Removes the leading {@code queries} that are not needed, and returns whether any remains. */
+  private boolean hasNeededQuery(ObjectSortedSet<QueryVote> queries) {
+    while (!queries.isEmpty() && !isNeeded.test(queries.first())) {
+      queries.remove(queries.first());
+    }
+    return !queries.isEmpty();
   }
 }
