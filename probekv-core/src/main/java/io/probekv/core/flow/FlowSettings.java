@@ -12,6 +12,7 @@ package io.probekv.core.flow;
  * @param minBacklogLength a shorter queue is no backlog, because on slow links it is old anyway
  * @param overloadedDelayMs the queueing delay above which a shard's unanswered prepares are limited
  * @param minClusterPrepares the least such limit, summed over all coordinators
+ * @param maxPrepares the most undecided prepares and unapplied commands of one loop's leaders
  * @param blockedShare the share of permit holders that wait for a lock at the peak of throughput
  * @param stallMs a lock without a handover for this long is stalled
  * @param slowLockWaitMs a lock wait from this length on counts against its label
@@ -26,10 +27,11 @@ public record FlowSettings(
     int minBacklogLength,
     int overloadedDelayMs,
     int minClusterPrepares,
+    int maxPrepares,
     double blockedShare,
     int stallMs,
     int slowLockWaitMs,
     int retryDelayMs) {
   public static final FlowSettings DEFAULT =
-      new FlowSettings(128, 15, 100, 1500, 4000, 128, 20, 512, 0.22, 200, 1000, 20);
+      new FlowSettings(128, 15, 100, 1500, 4000, 128, 20, 512, 32_768, 0.22, 200, 1000, 20);
 }

@@ -7,8 +7,11 @@ package io.probekv.core.flow;
  * it may hold locks. See journal/decisions/load-control.md.
  */
 public final class PrepareLimit {
-  /** The limit is lifted after this long without a report of overload. */
-  private static final long LIFETIME_MS = 750;
+  /**
+   * The limit is lifted by a report that comes this long after the last one of overload, or after
+   * this long without a pending prepare. A missing answer never lifts it.
+   */
+  private static final long QUIET_PERIOD_MS = 750;
 
   /** Reports lag by about two round trips, so faster growth overshoots. */
   private static final double GROWTH_PER_REPORT = 0.125;
@@ -19,31 +22,45 @@ public final class PrepareLimit {
   private final FlowSettings settings;
   private int pendingCount;
   private double limit;
-  private long expiryMs = Long.MIN_VALUE;
+  private boolean isLimited;
+  private long overloadMs;
+
+  /** The last time at which a prepare was pending or overload was reported. */
+  private long activeMs;
 
   public PrepareLimit(FlowSettings settings) {
     this.settings = settings;
   }
 
-  public void addPending(int delta) {
+  public void addPending(int delta, long nowMs) {
+    liftIfIdle(nowMs);
     pendingCount += delta;
+    activeMs = nowMs;
   }
 
   /** Takes the queueing delay in one of the shard's answers. */
   public void recordDelay(long delayMicros, long nowMs) {
+    liftIfIdle(nowMs);
     if (delayMicros > settings.overloadedDelayMs() * 1000L) {
-      double usedLimit = nowMs < expiryMs ? Math.min(limit, pendingCount) : pendingCount;
+      double usedLimit = isLimited ? Math.min(limit, pendingCount) : pendingCount;
       limit = Math.max(0, usedLimit - DECREASE_PER_REPORT);
-      expiryMs = nowMs + LIFETIME_MS;
+      isLimited = true;
+      overloadMs = nowMs;
+      activeMs = nowMs;
     } else {
       limit += GROWTH_PER_REPORT;
+      isLimited &= nowMs - overloadMs < QUIET_PERIOD_MS;
     }
   }
 
   /** Returns whether another prepare would exceed the limit. */
-  public boolean isReached(int coordinatorCount, long nowMs) {
-    return nowMs < expiryMs
+  public boolean isReached(int coordinatorCount) {
+    return isLimited
         && pendingCount
             >= Math.max(limit, (double) settings.minClusterPrepares() / coordinatorCount);
+  }
+
+  private void liftIfIdle(long nowMs) {
+    isLimited &= pendingCount > 0 || nowMs - activeMs < QUIET_PERIOD_MS;
   }
 }

@@ -64,6 +64,7 @@ final class ShardLeader {
             () -> drain != null || splitter.isSplitting() || context.writeGate.isRestricted());
     components =
         List.of(
+            context.backlog,
             directLocker,
             locks,
             participant,

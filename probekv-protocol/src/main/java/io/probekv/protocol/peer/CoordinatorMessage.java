@@ -125,10 +125,17 @@ public sealed interface CoordinatorMessage extends PeerMessage
   /**
    * Corrects the routing of the loop {@code routingKey}, and advances its clock to {@code
    * timestamp}.
+   *
+   * @param isBacklogged whether the leader must get no prepare until it reports otherwise
    */
   @Tag(86)
   record ShardLocation(
-      int routingKey, int shardId, Location location, int leaderId, @Fixed long timestamp)
+      int routingKey,
+      int shardId,
+      Location location,
+      int leaderId,
+      @Fixed long timestamp,
+      @Since(value = ClusterVersions.FOURTH, ignorable = true) boolean isBacklogged)
       implements CoordinatorMessage {
     @Override
     public int getRoutingKey() {

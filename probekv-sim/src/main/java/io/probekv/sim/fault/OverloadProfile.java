@@ -31,6 +31,7 @@ final class OverloadProfile {
         /* minBacklogLength= */ random.nextInt(1, 4),
         /* overloadedDelayMs= */ random.nextInt(1, 3),
         /* minClusterPrepares= */ random.nextInt(1, 8),
+        /* maxPrepares= */ random.nextInt(8, 200),
         /* blockedShare= */ random.nextDouble(0.01, 0.5),
         /* stallMs= */ random.nextInt(1, 200),
         /* slowLockWaitMs= */ random.nextInt(1, 1000),

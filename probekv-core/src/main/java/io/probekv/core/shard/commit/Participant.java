@@ -42,6 +42,9 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
           "refused the commit: " + IdempotencyRecord.MAY_HAVE_EXPIRED,
           FailureReason.RECORD_MAY_HAVE_EXPIRED.getId());
 
+  private static final Vote.Refused BACKLOG_FULL =
+      new Vote.Refused(ErrorCode.OVERLOADED, "has too many undecided commits");
+
   private final LeaderContext context;
   private final ShardEnvironment environment;
   private final ShardState state;
@@ -125,6 +128,10 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
   }
 
   public void handleLockingCall(ShardMessage.LockingCall call) {
+    if (call instanceof ShardMessage.Prepare && context.backlog.checkBacklogged()) {
+      // Even a refusal must be logged, so only the coordinator can keep the backlog from growing.
+      environment.sendLocation(call, CoordinatorMessage.Location.LEADER);
+    }
     ShardTransaction transaction = findTransaction(call);
     if (isRepeatedCall(transaction, call)) {
       return;
@@ -172,6 +179,11 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
       return;
     }
     ShardMessage.Prepare request = (ShardMessage.Prepare) call;
+    if (context.backlog.checkBacklogged() && context.backlog.isFull()) {
+      environment.refusals.recordRefusal(RefusalCounters.Rule.PREPARE_LIMIT);
+      failCall(transaction, request, BACKLOG_FULL);
+      return;
+    }
     List<Key> refusedKeys = builder.inspectWrites(transaction, request);
     if (!refusedKeys.isEmpty()) {
       fencer.withdrawPrepare(transaction, request, new Vote.Withdrawn(null, refusedKeys));
@@ -308,7 +320,7 @@ public final class Participant implements LeaderComponent, CallLocker.Listener {
       return "refuses writes because its leader's disk is full";
     }
     for (int shardId : request.participants()) {
-      if (isStalledShard.test(shardId)) {
+      if (context.backlog.isLarge() && isStalledShard.test(shardId)) {
         return "has too many transactions in doubt because shard " + shardId + " does not vote";
       }
     }

@@ -69,6 +69,7 @@ public final class CommandLog {
   private Proposal open = new Proposal(0);
   private WireWriter output = new WireWriter(INITIAL_BUFFER_BYTES);
   private long lastProposedIndex;
+  private int proposedCommandCount;
   private boolean flushScheduled;
   private boolean closed;
 
@@ -164,6 +165,7 @@ public final class CommandLog {
     lastProposedIndex = proposal.index;
     proposal.proposedAtMicros = loop.getMonotonicMicros();
     unapplied.add(proposal);
+    proposedCommandCount += commandCount;
   }
 
   /**
@@ -175,8 +177,20 @@ public final class CommandLog {
     if (proposal == null || proposal.index != index) {
       throw new IllegalStateException("the leader did not propose the entry at index " + index);
     }
+    proposedCommandCount -= proposal.commands.size();
     delayedProposals.recordLatency(loop.getMonotonicMicros() - proposal.proposedAtMicros);
     return proposal;
+  }
+
+  public int getUnappliedCommandCount() {
+    return proposedCommandCount + open.commands.size();
+  }
+
+  /** Returns how long the oldest unapplied entry has waited, or 0 without one. */
+  public long getOldestProposalAgeMs() {
+    return unapplied.isEmpty()
+        ? 0
+        : (loop.getMonotonicMicros() - unapplied.element().proposedAtMicros) / 1000;
   }
 
   public boolean isClosed() {

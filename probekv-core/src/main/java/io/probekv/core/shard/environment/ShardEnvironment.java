@@ -19,6 +19,7 @@ import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.client.TxnReply;
 import io.probekv.protocol.peer.CoordinatorMessage;
 import io.probekv.protocol.peer.ShardMessage;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,6 +52,8 @@ public final class ShardEnvironment {
    */
   public final Map<TxnId, Long> shutdownHolders;
 
+  private final IntOpenHashSet backloggedShardIds = new IntOpenHashSet();
+  private int backlogCount;
   private int replicaCount = 1;
 
   public ShardEnvironment(
@@ -85,6 +88,28 @@ public final class ShardEnvironment {
 
   public void setReplicaCount(int replicaCount) {
     this.replicaCount = Math.max(1, replicaCount);
+  }
+
+  public int getReplicaCount() {
+    return replicaCount;
+  }
+
+  /** Returns the sum of the backlogs of this loop's leaders. */
+  public int getBacklogCount() {
+    return backlogCount;
+  }
+
+  public void addBacklogCount(int delta) {
+    backlogCount += delta;
+  }
+
+  /** Sets whether the locations of {@code shardId} tell coordinators to send it no prepare. */
+  public void setBacklogged(int shardId, boolean isBacklogged) {
+    if (isBacklogged) {
+      backloggedShardIds.add(shardId);
+    } else {
+      backloggedShardIds.remove(shardId);
+    }
   }
 
   /** Returns the memory budget, divided equally among the server's replicas. */
@@ -206,7 +231,12 @@ public final class ShardEnvironment {
     loop.send(
         serverId,
         new CoordinatorMessage.ShardLocation(
-            routingKey, shardId, location, leaderId, clock.nextTimestamp()));
+            routingKey,
+            shardId,
+            location,
+            leaderId,
+            clock.nextTimestamp(),
+            backloggedShardIds.contains(shardId)));
   }
 
   /**

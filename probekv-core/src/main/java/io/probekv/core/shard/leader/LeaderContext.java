@@ -29,6 +29,7 @@ public final class LeaderContext {
   public final ExpiryService expiry;
   public final FeedService feed;
   public final WriteGate writeGate;
+  public final PrepareBacklog backlog;
 
   private int endSlot;
 
@@ -46,6 +47,7 @@ public final class LeaderContext {
             replica,
             environment.delayedProposals,
             () -> createClockReading(environment, state));
+    this.backlog = new PrepareBacklog(shardId, environment, state.getTransactions(), log);
     this.endSlot = state.getEndSlot();
     this.expiry = new ExpiryService(environment, state, log);
     this.writeGate = new WriteGate(environment, state.getControl());

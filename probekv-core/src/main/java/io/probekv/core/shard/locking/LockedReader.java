@@ -50,7 +50,7 @@ public final class LockedReader {
               context.clock.nextTimestamp(),
               !transaction.dependencies.isEmpty(),
               blocksOthers,
-              context.loop.getQueueingDelayMicros(),
+              context.backlog.getReportedDelayMicros(),
               values,
               attributes.getKinds(),
               attributes.getTtlsMs(),

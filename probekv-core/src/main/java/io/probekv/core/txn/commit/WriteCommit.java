@@ -288,7 +288,10 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
         }
         return false;
       }
-      if (link.refusesPrepare()) {
+      if (link.isBacklogged() && !link.hasLastingBacklog()) {
+        return false;
+      }
+      if (link.isBacklogged() || link.refusesPrepare()) {
         context.metrics().recordRefusal(RefusalCounters.Rule.PREPARE_LIMIT);
         // Clients retry through a failover, but give up in overload.
         transaction.abort(

@@ -54,6 +54,10 @@ public final class ShardLinks {
 
     private final int shardId;
     private final PeerHealth health = new PeerHealth();
+
+    /** Has an unanswered request from the leader's report of a backlog until that of its end. */
+    private final PeerHealth backlog = new PeerHealth();
+
     private long checkBackoffMs;
     private long answeredMs = NEVER;
     private long diskFullUntilMs;
@@ -81,7 +85,7 @@ public final class ShardLinks {
     }
 
     public void addPendingPrepares(int delta) {
-      prepareLimit.addPending(delta);
+      prepareLimit.addPending(delta, runningMs);
     }
 
     /** The longer the queueing delays, the later a missing answer counts as a failure. */
@@ -151,6 +155,16 @@ public final class ShardLinks {
       return false;
     }
 
+    /** Returns whether the leader's last word is that it must get no prepare. */
+    public boolean isBacklogged() {
+      return backlog.hasUnansweredRequest();
+    }
+
+    /** Returns whether commits have waited for the backlog's end long enough to be refused. */
+    public boolean hasLastingBacklog() {
+      return backlog.isUnavailable(runningMs);
+    }
+
     public boolean isDiskFull() {
       return runningMs < diskFullUntilMs;
     }
@@ -170,12 +184,12 @@ public final class ShardLinks {
      */
     public boolean refusesPrepare() {
       int serverCount = router.getClusterMap().servers().size();
-      if (!prepareLimit.isReached(serverCount * loop.getLoopCount(), runningMs)) {
+      if (!prepareLimit.isReached(serverCount * loop.getLoopCount())) {
         return false;
       }
       return router.getLeader(shardId) != loop.getServerId()
           || (shardId % loop.getLoopCount() != loop.getLoopIndex()
-              && prepareLimit.isReached(loop.getLoopCount(), runningMs));
+              && prepareLimit.isReached(loop.getLoopCount()));
     }
 
     /** Returns whether a recent leader change explains a backlog. */
@@ -187,6 +201,15 @@ public final class ShardLinks {
       if (loop.getPeerMonitor().isUnresponsive(router.getLeader(shardId))) {
         health.recordServerFailure(runningMs);
       }
+    }
+
+    private void tick() {
+      if (backlog.isProbeDue(runningMs)
+          && backlog.tryStartProbe(
+              router.getClusterMap().servers().size(), loop.getRepairBackoffMs(), runningMs)) {
+        findLeader();
+      }
+      sendDueSearch();
     }
 
     private void sendDueSearch() {
@@ -285,6 +308,13 @@ public final class ShardLinks {
         enablesProgress |= link.isSuspected() || router.getLeader(shardId) != senderId;
         router.recordLeader(shardId, senderId);
         link.recordAnswer();
+        if (message.isBacklogged()) {
+          link.backlog.recordRequest(0, runningMs);
+        } else if (link.isBacklogged()) {
+          link.backlog.recordAnswer();
+          recordFailover();
+          enablesProgress = true;
+        }
       }
       case FOLLOWER -> {
         // The hint may be stale, or name a server that the map lacks, so the server itself is
@@ -316,6 +346,6 @@ public final class ShardLinks {
     if (loop.getPeerMonitor().hasUnresponsivePeers()) {
       linksByShard.values().forEach(Link::checkLeaderServer);
     }
-    linksByShard.values().forEach(Link::sendDueSearch);
+    linksByShard.values().forEach(Link::tick);
   }
 }
