@@ -1,5 +1,6 @@
 package io.probekv.server.loop;
 
+import io.probekv.core.flow.DropPolicy;
 import io.probekv.protocol.peer.PeerMessage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -42,21 +43,29 @@ final class MessageBatch {
   /**
    * Delivers the current items and removes them. Items added meanwhile stay for the next call. It
    * drops a message that was added in another cluster epoch than that of {@code loop}. {@code
-   * prefetcher} sees each group of items just before its delivery.
+   * prefetcher} sees each group of items just before its delivery. Returns the number of messages
+   * that it dropped because the turn was too long.
    */
-  void deliverTo(
+  int deliverTo(
       TurnLoop loop,
       TurnLoop.MessageHandler receiver,
       TurnLoop.MessageHandler network,
       Consumer<List<?>> prefetcher) {
     int itemCount = items.size();
+    int droppedCount = 0;
+    long workMs = 0;
     for (int i = 0; i < itemCount; i++) {
       if (i % PREFETCH_ITEM_COUNT == 0) {
-        prefetcher.accept(items.subList(i, Math.min(itemCount, i + PREFETCH_ITEM_COUNT)));
+        workMs = loop.measureWorkMs();
+        if (workMs < DropPolicy.MAX_CALL_WORK_MS) {
+          prefetcher.accept(items.subList(i, Math.min(itemCount, i + PREFETCH_ITEM_COUNT)));
+        }
       }
       int senderId = senderIds.getInt(i);
       if (senderId == 0) {
         ((Runnable) items.get(i)).run();
+      } else if (senderId > 0 && DropPolicy.shouldShed((PeerMessage) items.get(i), workMs)) {
+        droppedCount++;
       } else if (epochIds.getLong(i) == loop.getEpochId()) {
         (senderId < 0 ? network : receiver)
             .handleMessage(Math.abs(senderId), (PeerMessage) items.get(i));
@@ -68,5 +77,6 @@ final class MessageBatch {
     items.subList(0, itemCount).clear();
     senderIds.removeElements(0, itemCount);
     epochIds.removeElements(0, itemCount);
+    return droppedCount;
   }
 }

@@ -67,6 +67,7 @@ public abstract class TurnLoop implements Loop, Executor {
   private final MessageBatch networkMessages = new MessageBatch();
 
   private final PollTimer pollTimer = new PollTimer();
+  private final WorkTimer workTimer = new WorkTimer();
 
   /** The cost of the messages that other loops have passed to this one. */
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -436,8 +437,10 @@ public abstract class TurnLoop implements Loop, Executor {
     runQueuedTasks(inputTasks);
     // Input for other loops does not wait for the messages of this one.
     flushBatches(batches);
+    workTimer.startTimer(System.nanoTime());
     deliverReceivedBatches();
     deliverBatch(networkMessages);
+    workTimer.stopTimer();
     runQueuedTasks(dueTimers);
     MessageBatch localMessages = batches[loopIndex];
     for (int round = 1; round <= MAX_ROUNDS_PER_TURN; round++) {
@@ -474,7 +477,15 @@ public abstract class TurnLoop implements Loop, Executor {
   }
 
   private void deliverBatch(MessageBatch batch) {
-    batch.deliverTo(this, receiver, network, prefetcher);
+    int droppedCount = batch.deliverTo(this, receiver, network, prefetcher);
+    if (droppedCount > 0) {
+      droppedMessages.increment(droppedCount);
+    }
+  }
+
+  /** Returns the work that {@link DropPolicy#shouldShed} takes. */
+  long measureWorkMs() {
+    return workTimer.measureWorkMs();
   }
 
   private void runQueuedTasks(ArrayDeque<Runnable> tasks) {

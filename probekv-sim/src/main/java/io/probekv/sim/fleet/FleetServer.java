@@ -78,6 +78,9 @@ final class FleetServer {
   }
 
   private void receiveMessage(int senderId, PeerMessage message) {
+    if (!machine.tryAcceptMessage(message)) {
+      return;
+    }
     if (message instanceof RaftMessage.Append append) {
       append
           .entries()

@@ -2,6 +2,8 @@ package io.probekv.sim.fleet;
 
 import static java.util.Objects.requireNonNull;
 
+import io.probekv.core.flow.DropPolicy;
+import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.server.loop.NetworkDelayFilter;
 import io.probekv.server.loop.PacketPacer;
 import io.probekv.server.loop.RecentTurns;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Machine implements CpuModel {
   private static final double TURN_MICROS = 30;
   private static final double TASK_MICROS = 18;
+  private static final double DECODE_MICROS = 1.5;
   private static final double VISIT_MICROS = 0.3;
   private static final double SOCKET_WRITE_MICROS = 30;
   private static final double MEAN_JITTER_MICROS = 700;
@@ -93,6 +96,7 @@ final class Machine implements CpuModel {
   private TrafficCounts traffic = new TrafficCounts();
   private @Nullable SimLoop loop;
   private double turnWorkMicros;
+  private int turnMessageCount;
   private long loopBusyUntilMicros;
   private long packetsBusyUntilMicros;
   private long loopBusyMicros;
@@ -181,6 +185,15 @@ final class Machine implements CpuModel {
     sendPacket(new Packet(this, receiver, acknowledgedType));
   }
 
+  /** Returns false if the turn is so long that it drops {@code message}, after decoding it. */
+  boolean tryAcceptMessage(PeerMessage message) {
+    double workMicros =
+        slowdown * loopSlowdown * (turnWorkMicros + turnMessageCount++ * TASK_MICROS);
+    boolean isDropped = DropPolicy.shouldShed(message, (long) workMicros / 1000);
+    turnWorkMicros += isDropped ? DECODE_MICROS - TASK_MICROS : 0;
+    return !isDropped;
+  }
+
   /** Lengthens the current turn. */
   void addWork(double micros) {
     turnWorkMicros += micros;
@@ -204,6 +217,7 @@ final class Machine implements CpuModel {
                     + taskCount * TASK_MICROS
                     + turnPackets.size() * SOCKET_WRITE_MICROS));
     turnWorkMicros = 0;
+    turnMessageCount = 0;
     loopBusyMicros += durationMicros;
     loopBusyUntilMicros = startMicros + durationMicros;
     recentTurns.recordTurn(loopBusyUntilMicros - startMicros);
