@@ -343,6 +343,6 @@ public final class Voter {
             waitId,
             WITHDRAWN.equals(vote) ? REPEATED_WITHDRAWAL : vote,
             blocksOthers,
-            context.backlog.getReportedDelayMicros()));
+            context.loop.getQueueingDelayMicros()));
   }
 }

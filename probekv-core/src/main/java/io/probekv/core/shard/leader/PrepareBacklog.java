@@ -53,14 +53,6 @@ public final class PrepareBacklog implements LeaderComponent {
     return hasReached(environment.flow.maxPrepares() / 4);
   }
 
-  /** Returns the loop's queueing delay, and at least an overload from half of the limit on. */
-  public int getReportedDelayMicros() {
-    int delayMicros = environment.loop.getQueueingDelayMicros();
-    return hasReached(environment.flow.maxPrepares() / 2)
-        ? Math.max(delayMicros, environment.flow.overloadedDelayMs() * 1000 + 1)
-        : delayMicros;
-  }
-
   /** A tick follows its turn's messages, so a pause of this server is not taken for a stall. */
   @Override
   public void tick() {

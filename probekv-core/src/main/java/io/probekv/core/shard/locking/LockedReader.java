@@ -50,7 +50,7 @@ public final class LockedReader {
               context.clock.nextTimestamp(),
               !transaction.dependencies.isEmpty(),
               blocksOthers,
-              context.backlog.getReportedDelayMicros(),
+              context.loop.getQueueingDelayMicros(),
               values,
               attributes.getKinds(),
               attributes.getTtlsMs(),
