@@ -33,5 +33,5 @@ public record FlowSettings(
     int slowLockWaitMs,
     int retryDelayMs) {
   public static final FlowSettings DEFAULT =
-      new FlowSettings(128, 15, 100, 1500, 4000, 128, 20, 512, 32_768, 0.22, 200, 1000, 20);
+      new FlowSettings(128, 15, 100, 1500, 4000, 128, 20, 512, 65_536, 0.22, 200, 1000, 20);
 }

@@ -50,7 +50,7 @@ public final class PrepareBacklog implements LeaderComponent {
 
   /** Returns whether the leader must refuse the prepares that are likely to stay in doubt. */
   public boolean isLarge() {
-    return hasReached(environment.flow.maxPrepares() / 4);
+    return hasReached(environment.flow.maxPrepares() / 16);
   }
 
   /** A tick follows its turn's messages, so a pause of this server is not taken for a stall. */
