@@ -34,13 +34,8 @@ final class RoundDriver extends StandbyWorker {
   private static final long SOURCE_TASK_INTERVAL_MICROS = 50_000;
   private static final long PROBE_INTERVAL_MICROS = 500_000;
 
-  private final PromotionMonitor promotionMonitor;
   private final SourceTasks sourceTasks = new SourceTasks(this);
-
-  /** That of the last requested promotion. */
-  private SourceFence fence;
-
-  private @Nullable SourceTask reportedTask;
+  private final PromotionTasks promotion;
 
   /** Every shard has this version. */
   private long syncedVersion;
@@ -52,7 +47,6 @@ final class RoundDriver extends StandbyWorker {
   private long roundStartMicros;
   private boolean hasFreshReports;
   private boolean hasStartedSourceTasks;
-  private boolean isCheckingFence;
 
   RoundDriver(
       ShardControl shards,
@@ -61,17 +55,18 @@ final class RoundDriver extends StandbyWorker {
       PromotionMonitor promotionMonitor) {
     super(shards, source, assignment);
     roundStartMicros = transport.getNowMicros();
-    fence = new SourceFence(this, standbyId);
-    this.promotionMonitor = promotionMonitor;
+    promotion = new PromotionTasks(this, sourceTasks, promotionMonitor);
   }
 
   @Override
   @Nullable Throwable findDelayCause() {
+    SourceTask reportedTask = promotion.findReportedTask();
     return reportedTask == null ? null : reportedTask.findError();
   }
 
   @Override
   boolean hasFailingSource() {
+    SourceTask reportedTask = promotion.findReportedTask();
     return findDelayCause() != null
         || (isSpare() && (reportedTask == null || !reportedTask.hasEnded()));
   }
@@ -86,9 +81,9 @@ final class RoundDriver extends StandbyWorker {
     if (!isReportedWorker()) {
       return probeShards(control);
     }
-    trackPromotion(control);
+    promotion.trackPromotion(control);
     // A cancellation must not wait for a shard of the standby, because the primary is fenced.
-    StandbyControl outcome = computeFenceOutcome(control);
+    StandbyControl outcome = promotion.computeFenceOutcome(control);
     if (outcome != null) {
       return sendToFirst(new StandbyRequest.Sync(outcome));
     }
@@ -120,81 +115,11 @@ final class RoundDriver extends StandbyWorker {
             });
   }
 
-  private void trackPromotion(StandbyControl control) {
-    // Before cluster version 4, all promotions have the standby's id as the owner.
-    boolean isUnused = control.settings().promotion() == null && !control.fencesSource();
-    // A repeated command needs a check that starts after it.
-    boolean startsCheck = control.checksFence() && !isCheckingFence;
-    isCheckingFence = control.checksFence();
-    if (isUnused || startsCheck || fence.getOwnerId() != control.getFenceOwnerId()) {
-      fence = new SourceFence(this, control.getFenceOwnerId());
-    }
-    if (control.fencesSource() || control.checksFence()) {
-      promotionMonitor.recordSample(this);
-    } else {
-      promotionMonitor.resetTimers();
-    }
-  }
-
   private void runSourceTasks() {
-    if (isStopped()) {
-      return;
+    if (!isStopped()) {
+      transport.schedule(SOURCE_TASK_INTERVAL_MICROS, this::runSourceTasks);
+      promotion.startDueTasks(getControl(), answeredVersion);
     }
-    transport.schedule(SOURCE_TASK_INTERVAL_MICROS, this::runSourceTasks);
-    StandbyControl control = getControl();
-    trackPromotion(control);
-    if (control.isPromoted()) {
-      leaveSource(control);
-      return;
-    }
-    sourceTasks.followSource(control);
-    reportedTask = sourceTasks.findReportedTask();
-    if (control.liftsFence()) {
-      reportedTask = fence.getLifting();
-      fence.liftFence();
-    } else if (control.fencesSource()) {
-      // A standby that cannot apply the last commits would stop the primary in vain.
-      if (answeredVersion >= control.getPromotionNumber() && !isBroken()) {
-        reportedTask = fence.getFencing();
-        fence.enforceFence(control);
-      }
-    }
-  }
-
-  /** A primary that was unreachable at the promotion is fenced as soon as it returns. */
-  private void leaveSource(StandbyControl control) {
-    reportedTask = null;
-    if (control.checksFence()
-        || (control.fencesSource()
-            && control.progress().fenceTimestamp() == 0
-            && fence.findRefusal() == null)) {
-      reportedTask = fence.getFencing();
-      fence.enforceFence(control);
-    } else if (control.liftsFence() && !fence.getLifting().hasEnded()) {
-      fence.liftFence();
-    } else {
-      sourceTasks.releaseSource(control);
-    }
-  }
-
-  /**
-   * Returns null unless a promotion has failed, or the lifting or a check of its fence has ended.
-   */
-  private @Nullable StandbyControl computeFenceOutcome(StandbyControl control) {
-    if (control.liftsFence() && fence.getLifting().hasSucceeded()) {
-      return control.withLiftedFence();
-    }
-    if (control.checksFence()) {
-      String failure = fence.isLossless() ? "" : promotionMonitor.findFailure(this, fence);
-      return failure == null
-          ? null
-          : control.finishFenceCheck(failure, fence.findRefusal() != null);
-    }
-    String failure =
-        control.fencesSource() && !control.isPromoted()
-            ? promotionMonitor.findFailure(this, fence)
-            : null;
-    return failure == null ? null : control.cancelPromotion(failure);
   }
 
   private long computeNextRoundMicros() {
@@ -251,14 +176,14 @@ final class RoundDriver extends StandbyWorker {
     StandbyControl.Plan plan =
         control.plan() != null ? control.plan() : sourceTasks.findPlan(settings.source());
     StandbyControl.Progress previous = control.progress();
-    boolean isLossless = fence.isLossless();
-    boolean promotes = !control.isPromoted() && canPromote(control, isLossless);
+    boolean isLossless = promotion.isLossless();
+    boolean promotes = !control.isPromoted() && promotion.canPromote(control, isLossless);
     StandbyControl.Progress progress =
         new StandbyControl.Progress(
             previous.phase(),
             plan == null ? List.of() : mergeCopiedCounts(previous, plan),
             sourceTasks.getOffsetMicros().orElse(previous.sourceOffsetMicros()),
-            computeFenceTimestamp(control, promotes && !isLossless),
+            promotion.computeFenceTimestamp(control, promotes && !isLossless),
             sourceTasks.getMemberAddresses().orElse(previous.memberAddresses()));
     StandbyControl.Phase phase =
         promotes ? StandbyControl.Phase.PROMOTED : computeNextPhase(control, plan, progress);
@@ -270,18 +195,6 @@ final class RoundDriver extends StandbyWorker {
             || progress.countCopiedRanges() != previous.countCopiedRanges()
             || progress.fenceTimestamp() != previous.fenceTimestamp();
     return isChanged ? control.withProgress(plan, progress.withPhase(phase), rounds) : null;
-  }
-
-  /** A promotion without a current check of the fence cannot rely on an earlier one. */
-  private long computeFenceTimestamp(StandbyControl control, boolean mayLoseCommits) {
-    if (mayLoseCommits) {
-      fence.discardTimestamp();
-      return 0;
-    }
-    long loggedTimestamp = control.progress().fenceTimestamp();
-    return loggedTimestamp != 0 || !control.fencesSource()
-        ? loggedTimestamp
-        : fence.getFenceTimestamp();
   }
 
   private List<Integer> mergeCopiedCounts(
@@ -319,11 +232,6 @@ final class RoundDriver extends StandbyWorker {
     return progress.countCopiedRanges() < StandbyControl.RANGE_COUNT
         ? StandbyControl.Phase.COPYING
         : StandbyControl.Phase.FOLLOWING;
-  }
-
-  private boolean canPromote(StandbyControl control, boolean isLossless) {
-    return control.settings().goal() == StandbyControl.Goal.PROMOTE_WITHOUT_FENCE
-        || (control.fencesSource() && (isLossless || promotionMonitor.permitsLoss(this, fence)));
   }
 
   private StandbyControl.Rounds openRoundIfDue(StandbyControl control) {

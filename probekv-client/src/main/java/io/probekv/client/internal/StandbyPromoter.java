@@ -1,0 +1,117 @@
+package io.probekv.client.internal;
+
+import io.probekv.client.internal.StandbyAdmin.PromotionMode;
+import io.probekv.protocol.control.ShardRequest;
+import io.probekv.protocol.control.ShardResult;
+import io.probekv.protocol.control.StandbyControl;
+import io.probekv.protocol.control.StandbyRequest;
+import io.probekv.protocol.control.WriteMode;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Requests a standby's promotion, and waits for its outcome. */
+final class StandbyPromoter {
+  private static final long UNFENCE_TIMEOUT_MICROS = 2_000_000;
+
+  private final ShardControl shards;
+  private final StandbyCalls calls;
+
+  StandbyPromoter(ShardControl shards, StandbyCalls calls) {
+    this.shards = shards;
+    this.calls = calls;
+  }
+
+  CompletableFuture<StandbyStatus> promote(PromotionMode mode) {
+    return calls
+        .fetchState()
+        .thenCompose(state -> requestPromotion(state, mode))
+        .thenCompose(
+            requested ->
+                calls.awaitState(
+                    state -> {
+                      StandbyControl control = Objects.requireNonNull(state.standby());
+                      return control.isPromoted()
+                          ? !control.checksFence()
+                          : !control.isPromotionRequested();
+                    }))
+        .thenCompose(
+            state ->
+                Objects.requireNonNull(state.standby()).isPromoted()
+                    ? finishPromotion(state, mode)
+                    : reportCancellation());
+  }
+
+  private CompletableFuture<ShardResult> requestPromotion(ShardResult state, PromotionMode mode) {
+    StandbyControl control = state.standby();
+    StandbyStatus status = StandbyStatus.of(state);
+    if (control == null || status.source() == null) {
+      throw new IllegalStateException("the cluster is not a standby");
+    }
+    if (mode == PromotionMode.NO_FENCE) {
+      return calls.configure(control.id(), "", StandbyControl.Goal.PROMOTE_WITHOUT_FENCE);
+    }
+    StandbyCalls.requireUnbroken(
+        status, ", or promote this one with --no-fence and lose the later commits");
+    return mode == PromotionMode.ALLOW_LOSS
+        ? calls.configure(control.id(), "", StandbyControl.Goal.PROMOTE)
+        : shards.sendToFirst(new StandbyRequest.Promote(control.id()), StandbyCalls.TIMEOUT);
+  }
+
+  private CompletableFuture<StandbyStatus> finishPromotion(ShardResult state, PromotionMode mode) {
+    StandbyStatus status = StandbyStatus.of(state);
+    StandbyControl control = Objects.requireNonNull(state.standby());
+    StandbyControl.Promotion promotion = control.settings().promotion();
+    if (mode == PromotionMode.LOSSLESS
+        && promotion != null
+        && promotion.state() == StandbyControl.Promotion.State.RUNNING
+        && !promotion.failure().isEmpty()) {
+      throw new IllegalStateException(
+          "the cluster was promoted earlier and accepts writes, but " + promotion.failure());
+    }
+    if (mode == PromotionMode.LOSSLESS && !status.lossless()) {
+      throw new IllegalStateException(
+          "the cluster has been promoted with --allow-loss or --no-fence, and may lack commits; see 'standby status'");
+    }
+    return makeWritable(control).thenApply(unused -> status);
+  }
+
+  /** Also reaches a shard that an accepted loss has set back since the servers finished. */
+  private CompletableFuture<?> makeWritable(StandbyControl promoted) {
+    WriteMode standbyMode = WriteMode.of(WriteMode.Kind.STANDBY, promoted.id());
+    return shards
+        .sendToAll(new ShardRequest.GetState(), StandbyCalls.TIMEOUT)
+        .thenCompose(
+            results ->
+                results.stream().anyMatch(result -> result.mode().equals(standbyMode))
+                    ? shards.sendToAll(new StandbyRequest.Sync(promoted), StandbyCalls.TIMEOUT)
+                    : CompletableFuture.completedFuture(results));
+  }
+
+  private CompletableFuture<StandbyStatus> reportCancellation() {
+    long endMicros = shards.getTransport().getNowMicros() + UNFENCE_TIMEOUT_MICROS;
+    return calls
+        .awaitState(
+            state ->
+                !Objects.requireNonNull(state.standby()).liftsFence()
+                    || shards.getTransport().getNowMicros() >= endMicros)
+        .thenApply(
+            state -> {
+              throw new IllegalStateException(
+                  describeCancellation(Objects.requireNonNull(state.standby())));
+            });
+  }
+
+  private static String describeCancellation(StandbyControl control) {
+    StandbyControl.Promotion promotion = control.settings().promotion();
+    if (promotion == null) {
+      return "the promotion was cancelled, and the primary may be fenced; see 'standby status' on both clusters. To try again, run 'upgrade finalize' first";
+    }
+    return "the promotion was cancelled, because "
+        + promotion.failure()
+        + ". The cluster is still a standby. "
+        + (control.liftsFence()
+            ? "If it has fenced the primary, it lifts the fence once it reaches it. "
+            : "It has left no fence on the primary. ")
+        + "To promote it and lose the commits that it lacks, use --allow-loss if the primary is down, or --no-fence";
+  }
+}
