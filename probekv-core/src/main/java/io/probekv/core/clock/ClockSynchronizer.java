@@ -134,13 +134,17 @@ final class ClockSynchronizer {
         state = State.WAITING;
       }
     }
+    boolean requestsConfirmation = false;
     if (reading.isSet()) {
       wallClockPeerId = senderId == wallClockPeerId ? 0 : wallClockPeerId;
       if (state == State.SET || validity == null || isCurrent(validity)) {
         adoptTime(reading.timeMicros());
       }
-    } else if (validity != null && confirmsTime(validity)) {
-      adoptTime(validity.unconfirmedMicros());
+    } else if (validity != null && canConfirmTime(validity)) {
+      requestsConfirmation = !isCurrent(validity);
+      if (!requestsConfirmation) {
+        adoptTime(validity.unconfirmedMicros());
+      }
     } else if (state != State.SET) {
       poll.addReading(senderId, reading);
       wallClockPeerId = tryStartTime() ? senderId : 0;
@@ -150,7 +154,8 @@ final class ClockSynchronizer {
     }
     if (reading.requestsReply()) {
       loop.send(
-          senderId, createReading(false, validity == null ? 0 : validity.interruptionCount()));
+          senderId,
+          createReading(requestsConfirmation, validity == null ? 0 : validity.interruptionCount()));
     }
   }
 
@@ -160,9 +165,14 @@ final class ClockSynchronizer {
         && (interruptionCount == 0 || validity.requesterInterruptionCount() == interruptionCount);
   }
 
-  /** A step of all wall clocks must stop nothing, so two servers confirm each other. */
-  private boolean confirmsTime(TimeValidity validity) {
-    return state == State.UNCONFIRMED && validity.unconfirmedMicros() != 0 && isCurrent(validity);
+  /**
+   * A step of all wall clocks must stop nothing, so two servers confirm each other. Neither counts
+   * the other's report toward a cold start, which would take those wall clocks.
+   */
+  private boolean canConfirmTime(TimeValidity validity) {
+    return state == State.UNCONFIRMED
+        && validity.unconfirmedMicros() != 0
+        && validity.generation() == generation.getValue();
   }
 
   /** Stops using the time until another server has confirmed it. */
@@ -296,7 +306,7 @@ final class ClockSynchronizer {
     Set<Integer> targetIds =
         poll.startRound(router.getClusterMap(), listPeers(), serverLogs, generation.getValue());
     awaitedIds = requiresAllShards ? poll.getAwaitedIds() : List.of();
-    if (poll.isCovered() && poll.isCollector() && generation.canPropose()) {
+    if (poll.isCovered() && poll.isCollector() && poll.isAnswered() && generation.canPropose()) {
       proposeGeneration();
     }
     return targetIds;

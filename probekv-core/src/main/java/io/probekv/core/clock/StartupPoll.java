@@ -46,6 +46,7 @@ final class StartupPoll {
   private boolean isCovered;
   private long minTimeMicros;
   private int roundCount;
+  private long replyExpiryMs = Long.MIN_VALUE;
 
   StartupPoll(int ownId, LongSupplier getMonotonicMs) {
     this.ownId = ownId;
@@ -55,6 +56,9 @@ final class StartupPoll {
   void addReading(int serverId, ClockReading reading) {
     entriesByServerId.put(serverId, new Entry(reading, getMonotonicMs.getAsLong()));
     minTimeMicros = Math.max(minTimeMicros, reading.minTimeMicros());
+    if (!reading.requestsReply()) {
+      replyExpiryMs = getMonotonicMs.getAsLong() + MAX_AGE_MS;
+    }
     if (reading.report() != null) {
       suggestedIds.addAll(reading.report().collectorIds());
     }
@@ -73,6 +77,14 @@ final class StartupPoll {
   /** Discards the result of the current round, whose reports are of an earlier generation. */
   void resetCoverage() {
     isCovered = false;
+  }
+
+  /**
+   * Returns whether the reporting servers, if any, also hear this one. A proposal that nobody hears
+   * would unset the time that they start without it.
+   */
+  boolean isAnswered() {
+    return entriesByServerId.isEmpty() || getMonotonicMs.getAsLong() <= replyExpiryMs;
   }
 
   boolean isCollector() {

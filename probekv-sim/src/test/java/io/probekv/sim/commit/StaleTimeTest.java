@@ -169,6 +169,50 @@ final class StaleTimeTest extends TwoShardFixture {
         .isBetween(1L, 1_000_000L);
   }
 
+  @Test
+  void stepOfAllWallClocksDuringAPartitionMovesNoTimestamp() {
+    long earlierTimestamp = readSnapshotTimestamp(survivor, secondKey);
+    cluster.getServers().forEach(server -> network.isolateServer(server.getId()));
+    cluster.getServers().forEach(server -> server.setClockSkewMs(HOUR_MS));
+    simulator.runForMs(3000);
+    // Requests then arrive before any reply.
+    Runnable deliverReplies =
+        network.addFilter(
+            envelope ->
+                !(envelope.message() instanceof ClockReading reading) || reading.requestsReply());
+    network.healPartitions();
+    simulator.runForMs(500);
+    deliverReplies.run();
+    simulator.runForMs(3000);
+
+    assertThat(readSnapshotTimestamp(survivor, secondKey) - earlierTimestamp)
+        .isBetween(1L, 10_000_000L);
+  }
+
+  @Test
+  void serverThatCouldNotSendInAColdStartStopsNoShardAtItsReturn() {
+    int muteId = 3;
+    killServers(cluster.getServers());
+    Runnable repairLinks = network.addFilter(envelope -> envelope.from() != muteId);
+    // It has all reports first. Servers 4 to 6, whose proposals would be later, never have all.
+    Runnable connectOthers = network.addFilter(envelope -> envelope.to() == muteId);
+    Runnable connectAll =
+        network.addFilter(envelope -> envelope.to() <= muteId || envelope.from() <= muteId);
+    cluster.getServers().forEach(SimServer::start);
+    simulator.runForMs(3000);
+    connectOthers.run();
+    simulator.runForMs(5000);
+    connectAll.run();
+    simulator.runForMs(3000);
+    boolean isOnFirstShard = firstShardServers.contains(cluster.getServer(muteId));
+    killServers(isOnFirstShard ? List.of(starter, observer) : firstShardServers);
+
+    repairLinks.run();
+    simulator.runForMs(3000);
+
+    commitWrite(cluster.getServer(muteId), createAdd(isOnFirstShard ? firstKey : secondKey, 1));
+  }
+
   private void restartOthersAnHourAhead() {
     killServers(otherServers);
     otherServers.forEach(server -> server.setClockSkewMs(HOUR_MS));
