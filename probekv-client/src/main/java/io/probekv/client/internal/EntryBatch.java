@@ -23,6 +23,11 @@ public final class EntryBatch implements FeedBatch {
 
   @Override
   public List<FeedCommit> listCommits() {
+    return decodeCommits(entries);
+  }
+
+  /** {@code entries} are in order, and have all parts of their transactions. */
+  public static List<FeedCommit> decodeCommits(List<FeedEntry> entries) {
     List<FeedCommit> commits = new ArrayList<>();
     TxnId lastTxnId = null;
     for (FeedEntry entry : entries) {

@@ -13,6 +13,7 @@ import io.probekv.protocol.wire.WireReader;
 import io.probekv.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's part of a committed transaction, or an {@link IdlePeriod}. Shards and backups store
@@ -126,6 +127,18 @@ public record FeedEntry(@Fixed long timestamp, TxnId txnId, byte[] encodedConten
     WireWriter output = new WireWriter(0);
     entries.forEach(entry -> CODEC.write(output, entry));
     return output.toByteArray();
+  }
+
+  /** Returns the entry with only the writes that are {@code isSelected}, or null without any. */
+  public @Nullable FeedEntry selectKeys(Predicate<KeyView> isSelected) {
+    if (!(decodeContent() instanceof Writes content)) {
+      return this;
+    }
+    Writes selected = content.selectKeys(isSelected);
+    if (selected.writes().size() == content.writes().size()) {
+      return this;
+    }
+    return selected.writes().isEmpty() ? null : ofWrites(timestamp, txnId, selected);
   }
 
   public FeedPosition getPosition() {

@@ -58,15 +58,9 @@ public sealed interface FeedReply {
     public Page selectKeys(Predicate<KeyView> isSelected) {
       List<FeedEntry> selected = new ArrayList<>();
       for (FeedEntry entry : listEntries()) {
-        if (!(entry.decodeContent() instanceof FeedEntry.Writes content)) {
-          selected.add(entry);
-          continue;
-        }
-        FeedEntry.Writes writes = content.selectKeys(isSelected);
-        if (writes.writes().size() == content.writes().size()) {
-          selected.add(entry);
-        } else if (!writes.writes().isEmpty()) {
-          selected.add(FeedEntry.ofWrites(entry.timestamp(), entry.txnId(), writes));
+        FeedEntry part = entry.selectKeys(isSelected);
+        if (part != null) {
+          selected.add(part);
         }
       }
       return encodedEntries == null

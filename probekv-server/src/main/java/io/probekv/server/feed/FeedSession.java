@@ -5,10 +5,12 @@ import io.probekv.client.feed.FeedBatch;
 import io.probekv.client.feed.FeedCommit;
 import io.probekv.client.feed.FeedCursor;
 import io.probekv.client.feed.Subscription;
+import io.probekv.client.internal.EntryBatch;
 import io.probekv.client.internal.MergedSubscription;
 import io.probekv.core.auth.KeyPatterns;
 import io.probekv.core.auth.UserKeyFilter;
 import io.probekv.protocol.ReadScope;
+import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.FeedFilter;
 import io.probekv.resp.attempt.ClientIdentity;
 import io.probekv.resp.codec.RespValue;
@@ -36,8 +38,11 @@ final class FeedSession {
   private final UserKeyFilter keyFilter;
   private final LargePageBudget.Share largePages;
 
-  /** The commits after {@link #cursor} and up to {@link #resolvedCursor}. */
-  private final ArrayDeque<FeedCommit> commits = new ArrayDeque<>();
+  /**
+   * The commits after {@link #cursor} and up to {@link #resolvedCursor}. They stay encoded, as the
+   * budgets count them: a small write takes ten times as much once it is decoded.
+   */
+  private final ArrayDeque<FeedEntry> entries = new ArrayDeque<>();
 
   private FeedCursor cursor;
   private FeedCursor resolvedCursor;
@@ -87,7 +92,7 @@ final class FeedSession {
   }
 
   boolean hasCommits() {
-    return !commits.isEmpty();
+    return !entries.isEmpty();
   }
 
   /** Returns whether it must be closed once it has no commits, which releases its large pages. */
@@ -117,12 +122,12 @@ final class FeedSession {
   }
 
   private void addBatch(FeedBatch batch) {
-    for (FeedCommit commit : batch.listCommits()) {
+    for (FeedEntry entry : ((EntryBatch) batch).getEntries()) {
       hasLastBatch = hasLastBatch || largePages.hasBytes();
 
-      commit.writes().removeIf(write -> !keyFilter.selectsKey(write.key()));
-      if (!commit.writes().isEmpty()) {
-        commits.add(commit);
+      FeedEntry selected = keys.isLimited() ? entry.selectKeys(keyFilter::selectsKey) : entry;
+      if (selected != null) {
+        entries.add(selected);
       }
     }
     resolvedCursor = addKeyFilter(FeedCursor.parseText(batch.getCursor()));
@@ -137,33 +142,29 @@ final class FeedSession {
     long sizeBytes = 0;
     hasReplied = true;
 
-    while (!commits.isEmpty() && sizeBytes < TARGET_REPLY_BYTES) {
-      int groupCount = countFirstGroup();
-      if (!lines.isEmpty() && lines.size() + groupCount > maxCount) {
+    while (!entries.isEmpty() && sizeBytes < TARGET_REPLY_BYTES) {
+      List<FeedEntry> group = listFirstGroup();
+      if (!lines.isEmpty()
+          && lines.size() + group.stream().map(FeedEntry::txnId).distinct().count() > maxCount) {
         break;
       }
-      for (int i = 0; i < groupCount; i++) {
-        byte[] line = FeedJsonWriter.encodeCommit(commits.remove());
+      group.forEach(unused -> entries.remove());
+      for (FeedCommit commit : EntryBatch.decodeCommits(group)) {
+        byte[] line = FeedJsonWriter.encodeCommit(commit);
         lines.add(new RespValue.BulkString(line));
         sizeBytes += line.length;
       }
     }
     cursor =
-        commits.isEmpty()
+        entries.isEmpty()
             ? resolvedCursor
-            : resolvedCursor.withTimestamp(commits.element().timestamp() - 1);
+            : resolvedCursor.withTimestamp(entries.element().timestamp() - 1);
     return new RespValue.Aggregate(
         List.of(RespValue.encodeText(cursor.toString()), new RespValue.Aggregate(lines)));
   }
 
-  private int countFirstGroup() {
-    int count = 0;
-    for (FeedCommit commit : commits) {
-      if (commit.timestamp() != commits.element().timestamp()) {
-        break;
-      }
-      count++;
-    }
-    return count;
+  private List<FeedEntry> listFirstGroup() {
+    long timestamp = entries.element().timestamp();
+    return entries.stream().takeWhile(entry -> entry.timestamp() == timestamp).toList();
   }
 }
