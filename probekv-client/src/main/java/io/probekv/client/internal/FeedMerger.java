@@ -74,6 +74,10 @@ final class FeedMerger implements FeedFetcher.Receiver {
             options.partitionCount(),
             options.otherPrefixes());
     fetcher = new FeedFetcher(transport, this);
+    if (largePageLimit != null) {
+      // Its owner divides one budget among its subscriptions, and may be slow to do so.
+      fetcher.limitCredit(0);
+    }
     this.cursor = cursor;
     progressMicros = transport.getNowMicros();
     FeedPosition position = FeedPosition.createAfter(cursor.timestamp());

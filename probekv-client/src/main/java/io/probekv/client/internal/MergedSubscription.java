@@ -40,7 +40,8 @@ public final class MergedSubscription implements Subscription {
   /**
    * A page that exceeds its shard's credit is taken only when it is the next to be delivered.
    * {@code largePageLimit} gets its size, on the client's loop. If it returns false, the
-   * subscription fails with {@code OVERLOADED}.
+   * subscription fails with {@code OVERLOADED}. With that limit, it has the least credit until
+   * {@link #limitCredit} is called.
    */
   public static CompletableFuture<Subscription> open(
       FeedTransport transport, FeedOptions options, @Nullable LongPredicate largePageLimit) {
@@ -96,7 +97,7 @@ public final class MergedSubscription implements Subscription {
     merger.setSavedTimestamp(timestamp);
   }
 
-  /** Lowers the bytes that all shards together may send ahead of the consumer. */
+  /** Sets the bytes that all shards together may send ahead of the consumer. */
   public void limitCredit(long totalBytes) {
     transport.execute(() -> merger.limitCredit(totalBytes));
   }

@@ -112,6 +112,13 @@ final class FeedMergerTest {
     assertThat(readsBySlot).containsKey(0);
   }
 
+  @Test
+  void subscriptionWithASharedBudgetReadsLittleUntilItHasItsShare() {
+    new FeedMerger(new RecordingTransport(), FeedOptions.DEFAULT, start, sizeBytes -> true).tick();
+
+    assertThat(answerRead(0, List.of()).maxBytes()).isEqualTo(FeedFetcher.MIN_CREDIT_BYTES);
+  }
+
   private void assertRefused(FeedCursor cursor, FailureReason reason) {
     assertThatThrownBy(() -> readCursor(cursor))
         .cause()

@@ -113,7 +113,8 @@ final class FeedSessions {
   private FeedSession addSession(FeedSession added) {
     sessions.add(added);
     sessions.forEach(
-        session -> session.subscription.limitCredit(totalCreditBytes / sessions.size()));
+        session ->
+            session.subscription.limitCredit(totalCreditBytes / (sessions.size() + openingCount)));
     return added;
   }
 
