@@ -3,8 +3,10 @@ package io.probekv.server.storage;
 import io.probekv.server.storage.RunMerge.Selection;
 import io.probekv.server.storage.SortedRun.TableFile;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * runs' sizes. It does no I/O. See journal/decisions/bounded-merges.md.
  *
  * <p>A compaction must take every older file that one of its inputs overlaps. If that makes the
- * next step too large, some neighbouring runs are merged first, by the same rule. Once two runs are
+ * next step too large, some neighbouring runs are merged first, by the same rule. Once few runs are
  * left, the files that span too much are divided.
  */
 final class BoundedMerge {
@@ -21,6 +23,9 @@ final class BoundedMerge {
 
   /** New runs can land in the merge's levels, so the number of parts needs its own bound. */
   private static final int MAX_PART_COUNT = 4 * RocksOptions.LEVEL_COUNT;
+
+  /** Each run widens a step by about a file, so only this many are divided instead of merged. */
+  private static final int MAX_DIVIDED_RUN_COUNT = 4;
 
   private final RunMerge merge;
   private final FileDivider divider;
@@ -73,7 +78,11 @@ final class BoundedMerge {
       }
       boolean fits = smallest.maxOutputBytes() <= planner.computeMaxOutputBytes();
       if (smallest.maxOutputBytes() > stepBytes) {
-        List<SortedRun> runs = merge.listRemainingRuns(planner.runs());
+        // Level 0 spans all keys.
+        List<SortedRun> runs =
+            merge.getTopLevel() == 0
+                ? planner.runs().stream().filter(merge::includesRun).toList()
+                : merge.listRemainingRuns(planner.runs());
         List<TableFile> files = divider.listUncoveredFiles(smallest.files(), oldestSequence);
         MergeStep division =
             countRunsWithin(runs, 2 * stepBytes) >= 2
@@ -144,23 +153,20 @@ final class BoundedMerge {
 
   /** Returns false if no merge of some of {@code runs} can make the steps smaller. */
   private boolean tryStartPart(List<SortedRun> runs, MergePlanner planner) {
-    List<SortedRun> partRuns = choosePartRuns(runs, 2 * planner.computeStepBytes());
+    List<SortedRun> partRuns = choosePartRuns(runs, planner);
     if (partRuns.isEmpty() || partRuns.size() == runs.size() || remainingPartCount-- <= 0) {
       return false;
     }
-    int outputLevel = partRuns.get(partRuns.size() - 1).level();
-    if (outputLevel == 0) {
-      outputLevel = Math.min(merge.outputLevel, planner.findDeepestFreeTopLevel());
-    }
-    // RocksDB does not divide the files of level 0.
-    if (outputLevel == 0) {
+    int lastLevel = partRuns.get(partRuns.size() - 1).level();
+    int outputLevel = Math.min(merge.outputLevel, planner.findOutputLevel(lastLevel));
+    if (outputLevel <= partRuns.get(0).level()) {
       return false;
     }
     RunMerge partMerge =
         new RunMerge(
             partRuns,
             outputLevel,
-            partRuns.get(0).level() == 0 ? RunMerge.ALL_KEYS : merge.getRemainingRange(),
+            runs.get(0).level() == 0 ? RunMerge.ALL_KEYS : merge.getRemainingRange(),
             MIN_PART_FILE_BYTES);
     boolean hasNewestRun = partRuns.get(0).equals(runs.get(0));
     part =
@@ -169,37 +175,39 @@ final class BoundedMerge {
     return true;
   }
 
-  /**
-   * Returns the newest runs that fit in one step. Failing that, it returns the oldest files of
-   * level 0, or else about half of the bytes, so that no run is rewritten more than a few times.
-   */
-  private static List<SortedRun> choosePartRuns(List<SortedRun> runs, long maxStepBytes) {
+  /** Prefers the newest runs that fit in one step. */
+  private static List<SortedRun> choosePartRuns(List<SortedRun> runs, MergePlanner planner) {
+    long maxStepBytes = 2 * planner.computeStepBytes();
     int levelZeroCount = (int) runs.stream().filter(run -> run.level() == 0).count();
     int end = countRunsWithin(runs, maxStepBytes);
-    if (end >= (levelZeroCount > 0 ? levelZeroCount : 2)) {
+    if (end > Math.max(1, levelZeroCount)) {
       return runs.subList(0, end);
     }
-    if (levelZeroCount > 0) {
-      int start = levelZeroCount - 1;
-      while (start > 0
-          && SortedRun.sumSizes(runs.subList(start - 1, levelZeroCount)) <= maxStepBytes) {
-        start--;
-      }
-      return runs.subList(start, levelZeroCount);
+    if (levelZeroCount == 0) {
+      return findSmallestNeighbors(runs);
     }
-    if (runs.size() <= 2) {
-      return List.of();
+    // RocksDB divides only the files of deeper levels, so one of those must be free.
+    if (planner.findOutputLevel(0) == 0) {
+      end = Math.min(levelZeroCount + MAX_DIVIDED_RUN_COUNT, runs.size() - 1);
+      return runs.subList(levelZeroCount, Math.max(levelZeroCount, end));
     }
-    int middle = Math.max(1, countRunsWithin(runs, SortedRun.sumSizes(runs) / 2));
-    return middle > 1 ? runs.subList(0, middle) : chooseSmallerEnd(runs);
+    int start = levelZeroCount - 1;
+    while (start > 0
+        && SortedRun.sumSizes(runs.subList(start - 1, levelZeroCount)) <= maxStepBytes) {
+      start--;
+    }
+    return runs.subList(start, levelZeroCount);
   }
 
-  /** Returns all runs but the larger of the first and the last. */
-  private static List<SortedRun> chooseSmallerEnd(List<SortedRun> runs) {
-    int lastIndex = runs.size() - 1;
-    return runs.get(0).getSizeBytes() <= runs.get(lastIndex).getSizeBytes()
-        ? runs.subList(0, lastIndex)
-        : runs.subList(1, runs.size());
+  /** Returns no runs if there are few enough to divide. */
+  private static List<SortedRun> findSmallestNeighbors(List<SortedRun> runs) {
+    int count = Math.min(MAX_DIVIDED_RUN_COUNT, runs.size() - MAX_DIVIDED_RUN_COUNT + 1);
+    return count < 2
+        ? List.of()
+        : IntStream.rangeClosed(0, runs.size() - count)
+            .mapToObj(start -> runs.subList(start, start + count))
+            .min(Comparator.comparingLong(SortedRun::sumSizes))
+            .orElseThrow();
   }
 
   /** Counts the newest runs, except the last, that together have at most {@code maxBytes}. */

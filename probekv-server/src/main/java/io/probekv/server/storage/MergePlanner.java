@@ -51,11 +51,11 @@ record MergePlanner(List<SortedRun> runs, int maxLevel, long freeDiskBytes, long
             computeStepBytes() / FILES_PER_STEP, SortedRun.sumSizes(runs) / MAX_SMALL_FILE_COUNT));
   }
 
-  /** Returns the deepest level above all runs that are not in level 0, which may be 0. */
-  int findDeepestFreeTopLevel() {
+  /** Returns the deepest level above the runs that are deeper than {@code level}. */
+  int findOutputLevel(int level) {
     return runs.stream()
             .mapToInt(SortedRun::level)
-            .filter(level -> level > 0)
+            .filter(other -> other > level)
             .min()
             .orElse(maxLevel + 1)
         - 1;

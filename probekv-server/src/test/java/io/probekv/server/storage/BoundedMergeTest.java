@@ -66,17 +66,13 @@ final class BoundedMergeTest {
   }
 
   @Test
-  void levelZeroBeyondTheFreeLevelsIsLeftToTheNextMerge() {
+  void levelZeroIsMergedWithTheLevelsOfRelease110() {
     maxLevel = RocksOptions.MAX_COMPATIBLE_LEVEL;
     for (int index = 0; index < 30; index++) {
       writeRun(0, 0, putEveryNth(20, index % 20));
     }
-    long diskBytes = sumSizes() * 11 / 10;
 
-    assertThat(tryMergeRuns(RunMerge.ALL_KEYS, null, diskBytes)).isFalse();
-    for (int count = 1; !tryMergeRuns(RunMerge.ALL_KEYS, null, diskBytes); count++) {
-      assertThat(count).isLessThan(5);
-    }
+    mergeRuns(RunMerge.ALL_KEYS, null, sumSizes() / 10);
 
     assertThat(listRuns()).extracting(SortedRun::level).containsExactly(maxLevel);
   }
@@ -146,12 +142,7 @@ final class BoundedMergeTest {
 
   private void mergeRuns(
       KeyRange range, FileDivider.@Nullable RangeDeletion deletion, long freeBytes) {
-    assertThat(tryMergeRuns(range, deletion, sumSizes() + freeBytes)).as("merged all").isTrue();
-  }
-
-  /** Returns false if the merge has skipped some input. */
-  private boolean tryMergeRuns(
-      KeyRange range, FileDivider.@Nullable RangeDeletion deletion, long diskBytes) {
+    long diskBytes = sumSizes() + freeBytes;
     BoundedMerge merge =
         new BoundedMerge(createPlanner(diskBytes).planFullMerge(range, Long.MAX_VALUE), deletion);
     long maxWrittenBytes = 8 * sumSizes();
@@ -165,7 +156,8 @@ final class BoundedMergeTest {
         }
       }
       if (step == null) {
-        return !merge.hasSkippedInput();
+        assertThat(merge.hasSkippedInput()).isFalse();
+        return;
       }
       List<File> outputs = database.getFileSet().compactFiles(step);
       long outputBytes = outputs.stream().mapToLong(File::length).sum();

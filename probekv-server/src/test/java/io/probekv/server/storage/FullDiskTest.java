@@ -6,12 +6,14 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.probekv.core.storage.StoreKeys;
 import io.probekv.protocol.peer.LogEntry;
+import io.probekv.protocol.wire.ClusterVersions;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,7 @@ class FullDiskTest {
       try {
         checkFullDisk(Path.of(arguments[0]), Path.of(arguments[1]));
         checkFlushFailureDuringWriteStall(Path.of(arguments[0]), Path.of(arguments[1]));
+        checkOverwritesWithLittleFreeSpace(Path.of(arguments[0]), Path.of(arguments[1]));
       } catch (Exception | AssertionError e) {
         e.printStackTrace();
         System.exit(1);
@@ -152,6 +155,41 @@ class FullDiskTest {
       assertThat(fixture.fatalErrors).isEmpty();
       assertThat(fixture.store.get(StoreKeys.encodeDataKey(2 * VALUE_COUNT, new byte[0])))
           .hasSize(value.length);
+    }
+  }
+
+  /** The store's keys take four times the space that is left above the reserve. */
+  private static void checkOverwritesWithLittleFreeSpace(Path root, Path counterDirectory)
+      throws Exception {
+    int keysPerBatch = 64;
+    int batchCount = 320;
+    byte[] value = new byte[(1 << 20) / keysPerBatch];
+    SplittableRandom random = new SplittableRandom(1);
+    try (StorageFixture fixture =
+        new StorageFixture(
+            root.resolve("data"), counterDirectory, ClusterVersions.THIRD, 128 << 20)) {
+      long fillerBytes = Files.getFileStore(root).getUsableSpace() - DISK_BYTES / 8 - (400 << 20);
+      try (OutputStream filler = Files.newOutputStream(root.resolve("filler"))) {
+        for (long sizeBytes = 0; sizeBytes < fillerBytes; sizeBytes += value.length) {
+          filler.write(value);
+        }
+      }
+      for (int batch = 0; batch < 2 * batchCount; batch++) {
+        int remainder = batch < batchCount ? batch : random.nextInt(batchCount);
+        while (fixture.storage.isDiskFull()) {
+          assertThat(fixture.fatalErrors).isEmpty();
+          Thread.sleep(10);
+        }
+        fixture.writeBatch(
+            writer -> {
+              for (int index = 0; index < keysPerBatch; index++) {
+                int slot = index * batchCount + remainder;
+                writer.put(StoreKeys.encodeDataKey(slot / 2, new byte[] {(byte) slot}), value);
+              }
+            });
+      }
+      fixture.awaitCallback(fixture.store::flush);
+      assertThat(fixture.fatalErrors).isEmpty();
     }
   }
 

@@ -208,6 +208,46 @@ final class SortedRunsTest {
         .isEqualTo(clusterVersion == ClusterVersions.THIRD);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void spaceOfLargeValuesAmongManySmallOnesIsReclaimed(boolean isDeletion) throws Exception {
+    int smallCount = 100_000;
+    try (StorageFixture fixture = openFixture(ClusterVersions.THIRD)) {
+      fixture.writeBatch(
+          writer -> {
+            for (int index = 0; index < smallCount + 200; index++) {
+              writer.put(encodeKey(index), new byte[index < smallCount ? 1 : 100_000]);
+            }
+          });
+      fixture.awaitCallback(fixture.store::flush);
+      assertThat(sumTableBytes(getStorePath())).isGreaterThan(20_000_000);
+    }
+    try (StorageFixture fixture = openFixture(ClusterVersions.THIRD)) {
+      fixture.writeBatch(
+          writer -> {
+            for (int index = smallCount; index < smallCount + 200; index++) {
+              if (isDeletion) {
+                writer.delete(encodeKey(index));
+              } else {
+                writer.put(encodeKey(index), new byte[1]);
+              }
+            }
+          });
+      do {
+        fixture.awaitCallback(fixture.store::flush);
+        Thread.sleep(10);
+      } while (sumTableBytes(getStorePath()) > 10e6);
+      assertThat(fixture.fatalErrors).isEmpty();
+    }
+  }
+
+  private static long sumTableBytes(Path directory) throws IOException {
+    return DurableFiles.listNames(directory).stream()
+        .filter(name -> name.endsWith(".sst"))
+        .mapToLong(name -> directory.resolve(name).toFile().length())
+        .sum();
+  }
+
   private static void assertRandomReadsMatch(
       StoreModel model, StoreView view, SplittableRandom random) {
     for (int i = 0; i < 4; i++) {
