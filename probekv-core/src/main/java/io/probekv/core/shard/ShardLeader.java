@@ -20,6 +20,7 @@ import io.probekv.core.shard.read.ScanService;
 import io.probekv.core.shard.read.SnapshotPins;
 import io.probekv.core.shard.read.SnapshotReader;
 import io.probekv.core.shard.recovery.InDoubtResolver;
+import io.probekv.core.shard.recovery.LostVoteResolver;
 import io.probekv.core.shard.recovery.OutcomeCollector;
 import io.probekv.core.shard.recovery.OwnerMonitor;
 import io.probekv.core.shard.recovery.UnresolvedReporter;
@@ -69,6 +70,7 @@ final class ShardLeader {
             locks,
             participant,
             resolver,
+            new LostVoteResolver(context, participant),
             new OwnerMonitor(context, locks, resolver),
             locks.getStripes(),
             new OutcomeCollector(context),

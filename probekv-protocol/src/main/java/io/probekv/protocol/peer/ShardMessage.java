@@ -24,6 +24,7 @@ public sealed interface ShardMessage extends PeerMessage
         ShardMessage.ReadMessage,
         ShardMessage.ScanMessage,
         ShardMessage.VoteMessage,
+        ShardMessage.SlotsMessage,
         ShardMessage.Call,
         ShardMessage.FindLeader,
         ShardMessage.OwnerReport,
@@ -59,6 +60,9 @@ public sealed interface ShardMessage extends PeerMessage
 
   /** Resolves transactions that are in doubt. */
   sealed interface VoteMessage extends ShardMessage {}
+
+  /** Finds the shards that an accepted loss has ended. */
+  sealed interface SlotsMessage extends ShardMessage {}
 
   /** A message that the coordinator resends until it gets a {@link CoordinatorMessage.Response}. */
   sealed interface Call extends ShardMessage
@@ -392,6 +396,18 @@ public sealed interface ShardMessage extends PeerMessage
   record VoteReport(
       int shardId, int senderShardId, TxnId txnId, @Fixed long startTimestamp, @Nullable Vote vote)
       implements VoteMessage {}
+
+  /** Asks a shard's leader to confirm its slots. */
+  @Tag(56)
+  @Since(ClusterVersions.FOURTH)
+  record QuerySlots(int shardId, int senderShardId, @Fixed long nonce)
+      implements Query, SlotsMessage {}
+
+  /** Answers {@link QuerySlots}: the sender has had all its slots below {@code endSlot} since. */
+  @Tag(57)
+  @Since(ClusterVersions.FOURTH)
+  record SlotsReport(int shardId, int senderShardId, @Fixed long nonce, int endSlot)
+      implements SlotsMessage {}
 
   /** Asks a participant to accept no new prepare that started before {@code timestamp}. */
   @Tag(53)
