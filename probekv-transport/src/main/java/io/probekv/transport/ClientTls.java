@@ -9,6 +9,9 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
@@ -43,12 +46,19 @@ public final class ClientTls {
 
   private static SslContext createContext(Path directory, SslContextBuilder builder) {
     try {
+      Path certificateFile = directory.resolve("tls.crt");
+      Path keyFile = directory.resolve("tls.key");
+      List<X509Certificate> chain = PemFiles.readCertificates(certificateFile);
+      PrivateKey key = PemFiles.findPkcs8Key(keyFile, chain.get(0).getPublicKey().getAlgorithm());
+      if (key != null) {
+        builder.keyManager(key, chain);
+      } else {
+        // Netty reads further formats if Bouncy Castle is present, and otherwise names the error.
+        builder.keyManager(PemFiles.openStream(certificateFile), PemFiles.openStream(keyFile));
+      }
       return builder
           .protocols(PROTOCOL)
           .trustManager(PemFiles.openStream(directory.resolve("ca.crt")))
-          .keyManager(
-              PemFiles.openStream(directory.resolve("tls.crt")),
-              PemFiles.openStream(directory.resolve("tls.key")))
           .build();
     } catch (IOException | IllegalArgumentException e) {
       throw new IllegalArgumentException(

@@ -6,15 +6,26 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Reads PEM files without the byte order marks and spaces that editors add and parsers refuse. */
 public final class PemFiles {
+  private static final Pattern PKCS8_KEY =
+      Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END");
+
   private PemFiles() {}
 
   public static String readText(Path file) throws IOException {
@@ -44,6 +55,20 @@ public final class PemFiles {
 
   public static InputStream openStream(Path file) throws IOException {
     return new ByteArrayInputStream(readText(file).getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Returns null unless {@code file} has a PKCS #8 key of {@code algorithm}. */
+  static @Nullable PrivateKey findPkcs8Key(Path file, String algorithm) throws IOException {
+    Matcher block = PKCS8_KEY.matcher(readText(file));
+    try {
+      return block.find()
+          ? KeyFactory.getInstance(algorithm)
+              .generatePrivate(
+                  new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(block.group(1))))
+          : null;
+    } catch (GeneralSecurityException e) {
+      return null;
+    }
   }
 
   public static List<X509Certificate> readCertificates(Path file) throws IOException {
