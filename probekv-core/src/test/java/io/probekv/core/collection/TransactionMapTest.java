@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.TxnId;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class TransactionMapTest {
@@ -13,6 +15,26 @@ final class TransactionMapTest {
     State(TxnId txnId) {
       super(txnId);
     }
+  }
+
+  @Test
+  void cursorPassesEachTransactionOnceWhateverIsRemoved() {
+    TransactionMap<State> map = new TransactionMap<>();
+    TransactionMap<State>.Cursor cursor = map.createCursor();
+    List<State> states =
+        IntStream.range(0, 5).mapToObj(i -> new State(new TxnId(1, 0, 1, i))).toList();
+    states.subList(0, 4).forEach(map::addTransaction);
+
+    assertThat(cursor.pollIf(state -> false)).isNull();
+    assertThat(cursor.pollIf(state -> true)).isSameAs(states.get(0));
+    assertThat(cursor.pollIf(state -> true)).isSameAs(states.get(1));
+    states.subList(1, 3).forEach(map::removeTransaction);
+    assertThat(cursor.pollIf(state -> true)).isSameAs(states.get(3));
+    assertThat(cursor.pollIf(state -> true)).isNull();
+    map.removeTransaction(states.get(0));
+    map.removeTransaction(states.get(3));
+    map.addTransaction(states.get(4));
+    assertThat(cursor.pollIf(state -> true)).isSameAs(states.get(4));
   }
 
   @Test

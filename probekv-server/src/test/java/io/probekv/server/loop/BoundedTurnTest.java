@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.probekv.core.flow.Costs;
+import io.probekv.core.flow.DropPolicy;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.PeerMessage;
 import io.probekv.protocol.peer.ShardMessage;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -34,6 +36,8 @@ final class BoundedTurnTest {
   private static final int TASK_COUNT = 100;
   private static final PeerMessage MESSAGE =
       new ShardMessage.ReleaseLocks(0, new TxnId(2, 0, 1, 1));
+
+  private static final PeerMessage QUERY = new ShardMessage.FindLeader(0, 0);
 
   private final List<ServerLoop> loops = ServerLoop.startLoops(2, new SimpleMeterRegistry());
   private final ServerLoop loop = loops.get(0);
@@ -111,6 +115,25 @@ final class BoundedTurnTest {
   }
 
   @Test
+  void longTurnDropsItsRemainingQueriesButNoRelease() {
+    int pairCount = 2 * (int) DropPolicy.MAX_QUERY_WORK_MS;
+
+    List<PeerMessage> delivered =
+        deliverPairs(pairCount, index -> TimeUnit.MILLISECONDS.toNanos(1));
+
+    assertThat(delivered).filteredOn(MESSAGE::equals).hasSize(pairCount);
+    assertThat(delivered).filteredOn(QUERY::equals).isNotEmpty().hasSizeLessThan(pairCount * 3 / 4);
+  }
+
+  @Test
+  void onePauseWithinATurnDropsNothing() {
+    long pauseNanos = TimeUnit.MILLISECONDS.toNanos(2 * DropPolicy.MAX_QUERY_WORK_MS);
+
+    // The timer is read after every 16 pairs, so it takes at most three steps.
+    assertThat(deliverPairs(48, index -> index == 0 ? pauseNanos : 0)).hasSize(2 * 48);
+  }
+
+  @Test
   void slowPollLeavesAsMuchTimeToTheTurn() {
     PollTimer timer = new PollTimer();
     timer.recordUrgentWork(0, 0);
@@ -120,6 +143,27 @@ final class BoundedTurnTest {
 
     assertThat(timer.isDue(2 * endNanos - 1)).isFalse();
     assertThat(timer.isDue(2 * endNanos)).isTrue();
+  }
+
+  /** Passes pairs of a query and a release to one turn, and returns those that it delivers. */
+  private List<PeerMessage> deliverPairs(int pairCount, IntToLongFunction workNanosByIndex) {
+    List<PeerMessage> delivered = new ArrayList<>();
+    CompletableFuture<Boolean> turnEnd = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          loop.attachReceiver(
+              (senderId, message) -> {
+                LockSupport.parkNanos(workNanosByIndex.applyAsLong(delivered.size()));
+                delivered.add(message);
+              });
+          for (int i = 0; i < pairCount; i++) {
+            loop.deliverMessage(2, QUERY);
+            loop.deliverMessage(2, MESSAGE);
+          }
+          loop.runAtFlush(() -> turnEnd.complete(true));
+        });
+    turnEnd.join();
+    return delivered;
   }
 
   private void runSlowTick() {

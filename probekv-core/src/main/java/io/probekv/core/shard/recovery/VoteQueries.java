@@ -19,12 +19,12 @@ import java.util.function.Predicate;
  * journal/decisions/bounded-backlog.md.
  */
 final class VoteQueries {
-  /** The window grows by one with each vote, and is this again after a probe. */
+  /** The window grows by one with each vote, and is this again after a loss. */
   private static final int MIN_WINDOW = 16;
 
   private static final int MAX_WINDOW = 1024;
 
-  /** A query of this age is presumed lost once the participant answers another. */
+  /** A query is presumed lost once the participant answers one that was sent this much later. */
   private static final long LOSS_TIMEOUT_MS = 250;
 
   /** A probe also repeats one of this many queries that were answered without the needed vote. */
@@ -58,6 +58,7 @@ final class VoteQueries {
     }
 
     private void recordAnswer(int senderId, QueryVote query) {
+      long sendMs = sendTimesMs.getOrDefault(query, 0);
       boolean wasSent = sendTimesMs.keySet().remove(query);
       if (!wasSent && !unsent.remove(query) && !deferred.remove(query)) {
         return;
@@ -71,13 +72,11 @@ final class VoteQueries {
           repeatDeferred(2);
         }
       }
-      long lostBeforeMs =
-          senderId == leaderId
-              ? context.loop.getMonotonicMs() - LOSS_TIMEOUT_MS - context.loop.getRepairBackoffMs()
-              : Long.MAX_VALUE;
+      long lostBeforeMs = senderId == leaderId ? sendMs - LOSS_TIMEOUT_MS : Long.MAX_VALUE;
       while (!sendTimesMs.isEmpty() && sendTimesMs.getLong(sendTimesMs.firstKey()) < lostBeforeMs) {
         unsent.add(sendTimesMs.firstKey());
         sendTimesMs.removeFirstLong();
+        window = MIN_WINDOW;
       }
       leaderId = senderId;
       sendQueries();
@@ -120,7 +119,6 @@ final class VoteQueries {
           context.loop.getRepairBackoffMs()
               + (context.loop.getPeerMonitor().hasUnresponsivePeers() ? 0 : IDLE_BACKOFF_MS),
           nowMs);
-      window = MIN_WINDOW;
       repeatDeferred(1 + deferred.size() / DEFERRED_PER_REPETITION);
       QueryVote query =
           sendTimesMs.isEmpty() && hasNeededQuery(unsent)
