@@ -76,6 +76,20 @@ final class RecordExpiryTest extends TwoShardFixture {
   }
 
   @Test
+  void repeatThatExtendsTheRecordReportsNoCommitTimestamp() {
+    TxnOptions options =
+        new TxnOptions(false, 0, 0, "", true, false, 0, expiryTimestamp, "", null, true);
+    assertThat(((Reply.Ok) cluster.awaitReply(sendPayment(coordinator, options))).commitTimestamp())
+        .isPositive();
+
+    Reply repeat =
+        cluster.awaitReply(
+            sendPayment(coordinator, options.withExpiry(expiryTimestamp + 60_000_000)));
+
+    assertThat(repeat).isEqualTo(OK);
+  }
+
+  @Test
   void recordLivesUntilItsUnixTimeIfTheClustersTimeIsAhead() {
     assertThat(sendRequest(new TxnRequest.RaiseTime(expiryTimestamp - 5_000_000))).isEqualTo(OK);
     assertThat(cluster.awaitReply(sendPayment(observer))).isEqualTo(OK);
@@ -168,12 +182,16 @@ final class RecordExpiryTest extends TwoShardFixture {
   }
 
   private CompletableFuture<Reply> sendPayment(SimServer server, long expiry) {
+    return sendPayment(server, TxnOptions.DEFAULT.withExpiry(expiry));
+  }
+
+  private CompletableFuture<Reply> sendPayment(SimServer server, TxnOptions options) {
     return server
         .openConnection(0)
         .sendRequest(
             new TxnRequest.Execute(
                 1,
-                TxnOptions.DEFAULT.withExpiry(expiry),
+                options,
                 recordKey,
                 IdempotencyRecord.UNTIL_EXPIRY_TTL_MS,
                 List.of(createAdd(firstKey, 1))));

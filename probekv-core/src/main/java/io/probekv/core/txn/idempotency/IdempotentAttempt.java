@@ -204,8 +204,6 @@ public final class IdempotentAttempt {
   private void commitAndReport(List<Write> writes, Reply result) {
     host.sendRequest(
         new TxnRequest.Commit(handle, null, writes),
-        reply ->
-            host.reportResult(
-                reply instanceof Reply.Ok && !(result instanceof Reply.Ok) ? result : reply));
+        reply -> host.reportResult(reply instanceof Reply.Ok ? result : reply));
   }
 }
