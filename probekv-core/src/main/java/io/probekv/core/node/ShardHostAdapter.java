@@ -32,6 +32,11 @@ final class ShardHostAdapter implements LocalShards {
   }
 
   @Override
+  public long getReadAgeMs() {
+    return shardHost.getReadAgeMs();
+  }
+
+  @Override
   public long getCommitCount(int shardId) {
     Shard shard = shardHost.findShard(shardId);
     return shard == null ? 0 : shard.getCommitCount();

@@ -93,6 +93,11 @@ public final class ShardHost {
     loop.schedule(TICK_MS, this::tick);
   }
 
+  /** See {@link KeyLoader#getReadAgeMs}. */
+  public long getReadAgeMs() {
+    return environment.keyLoader.getReadAgeMs();
+  }
+
   /** Returns the stored state of an empty shard. */
   public static StoreBatch createInitialState(int shardId, int firstSlot, int endSlot) {
     return ShardState.createInitialState(shardId, firstSlot, endSlot);

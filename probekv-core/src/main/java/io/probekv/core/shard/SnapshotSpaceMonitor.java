@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class SnapshotSpaceMonitor {
   private static final long CHECK_INTERVAL_MS = 1000;
+  private static final String STORED_BYTES_METRIC = "probekv.snapshots.stored.bytes";
 
   /** Deleted values need this much space until a compaction has rewritten their neighbours. */
   private static final int FREE_BYTES_PER_STORED_BYTE = 2;
@@ -40,7 +41,7 @@ final class SnapshotSpaceMonitor {
     this.environment = environment;
     loop = environment.loop;
     loop.getMeters().counter(SnapshotCatalog.DROPPED_METRIC);
-    Gauge.builder("probekv.snapshots.stored.bytes", storedBytes, AtomicLong::get)
+    Gauge.builder(STORED_BYTES_METRIC, storedBytes, AtomicLong::get)
         .tag("loop", Integer.toString(loop.getLoopIndex()))
         .register(loop.getMeters());
   }
@@ -54,11 +55,14 @@ final class SnapshotSpaceMonitor {
             .map(Shard::getSnapshotLayers)
             .filter(layers -> !layers.getCatalog().entries().isEmpty())
             .toList();
-    storedBytes.set(replicas.stream().mapToLong(SnapshotLayers::sumStoredBytes).sum());
-    long serverBytes = storedBytes.get() * loop.getLoopCount();
+    long loopBytes = publishStoredBytes(replicas);
+    long serverBytes = loopBytes == 0 ? 0 : sumServerBytes();
     long freeBytes = environment.keyLoader.getStore().getFreeDiskBytes();
-    if (serverBytes * FREE_BYTES_PER_STORED_BYTE > freeBytes
-        || (serverBytes >= MIN_DROPPED_BYTES && environment.isDiskFull.getAsBoolean())) {
+    boolean lacksSpace =
+        serverBytes * FREE_BYTES_PER_STORED_BYTE > freeBytes
+            || (serverBytes >= MIN_DROPPED_BYTES && environment.isDiskFull.getAsBoolean());
+    // A loop with few values would drop one snapshot after another, and free nothing.
+    if (lacksSpace && loopBytes * loop.getLoopCount() >= serverBytes) {
       dropOldestSnapshot(
           replicas,
           "the snapshots took about "
@@ -68,8 +72,21 @@ final class SnapshotSpaceMonitor {
               + ", whose disk had "
               + freeBytes
               + " bytes free");
+      publishStoredBytes(replicas);
     }
     reportLostSnapshots(replicas);
+  }
+
+  private long publishStoredBytes(List<SnapshotLayers> replicas) {
+    storedBytes.set(replicas.stream().mapToLong(SnapshotLayers::sumStoredBytes).sum());
+    return storedBytes.get();
+  }
+
+  private long sumServerBytes() {
+    return (long)
+        loop.getMeters().find(STORED_BYTES_METRIC).gauges().stream()
+            .mapToDouble(Gauge::value)
+            .sum();
   }
 
   private void dropOldestSnapshot(List<SnapshotLayers> replicas, String reason) {

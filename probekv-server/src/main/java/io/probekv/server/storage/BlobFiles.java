@@ -61,7 +61,7 @@ final class BlobFiles {
       }
       throw new DamagedStorageException("the blob file " + file + " is damaged", e);
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new UncheckedIOException("cannot read " + file + ": " + e.getMessage(), e);
     }
   }
 

@@ -33,8 +33,10 @@ final class RocksErrors {
 
   static RuntimeException convertError(RocksDBException error) {
     String message = "RocksDB: " + error.getMessage();
-    // RocksDB reports a missing manifest as an I/O error, with no subcode in Java.
-    if (hasCode(error, Status.Code.Corruption) || message.contains("No such file or directory")) {
+    // RocksDB reports a missing manifest as an I/O error, with no subcode in Java. It reports any
+    // failure to open a table file as a corruption, although the next attempt may succeed.
+    if (message.contains("No such file or directory")
+        || (hasCode(error, Status.Code.Corruption) && !message.contains("IO error"))) {
       return new DamagedStorageException(message, error);
     }
     return new UncheckedIOException(new IOException(message, error));

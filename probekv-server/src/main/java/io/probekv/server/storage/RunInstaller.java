@@ -67,7 +67,7 @@ final class RunInstaller {
     byte[] marker = database.get(MARKER_KEY);
     if (marker != null) {
       fileNumber = ByteBuffer.wrap(marker).getLong();
-      if (Files.exists(getStagedFile())) {
+      if (DurableFiles.exists(getStagedFile())) {
         StoreFiles.verifyTable(getStagedFile());
         if (!database.ingestFile(getStagedFile())) {
           throw new UncheckedIOException(new IOException("no space to ingest " + getStagedFile()));

@@ -37,17 +37,17 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
     this.spares = new SpareSegments(directory, segmentBytes, diskSpace);
   }
 
-  /** Deletes the only segment if a first start has ended before it wrote any frame to it. */
+  /** Deletes the only segment if a first start has ended before it acknowledged any frame. */
   void deleteUnusedFirstSegment() throws IOException {
     if (!Arrays.equals(listSegments(), new int[] {1})
         || getLastWrittenSegment() > 0
         || getRequiredSequence() > 0) {
       return;
     }
-    for (byte value : readBytes(1, 0, Integer.MAX_VALUE)) {
-      if (value != 0) {
-        return;
-      }
+    // Release 1.0.0 recorded no sequence, so its only proof is a segment of zeros.
+    byte[] bytes = readBytes(1, 0, Integer.MAX_VALUE);
+    if (!syncedSequence.hasExisted() && !Arrays.equals(bytes, new byte[bytes.length])) {
+      return;
     }
     Files.delete(getSegmentPath(1));
     DurableFiles.syncDirectory(directory);
@@ -150,7 +150,7 @@ final class SegmentFiles implements LogFiles, AutoCloseable {
       if (Files.notExists(path)) {
         return new byte[0];
       }
-      throw new UncheckedIOException(e);
+      throw new UncheckedIOException("cannot read " + path + ": " + e.getMessage(), e);
     }
   }
 

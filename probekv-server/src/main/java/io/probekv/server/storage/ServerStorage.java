@@ -162,6 +162,7 @@ public final class ServerStorage implements Closeable {
       storage.damaged = true;
       return storage;
     } catch (UncheckedIOException e) {
+      new StateDirectory(directory).recordIoError(e);
       throw new IOException(
           "cannot open storage in " + directory.getPath() + ": " + e.getMessage(), e);
     }
@@ -262,6 +263,8 @@ public final class ServerStorage implements Closeable {
       } catch (IOException e) {
         error.addSuppressed(e);
       }
+    } else {
+      state.recordIoError(error);
     }
     onFatalError.accept(error);
   }

@@ -44,9 +44,10 @@ final class StateDirectory {
    * damage.
    */
   void prepareDirectories(ServerIdentity owner) throws IOException {
-    if (Files.exists(getMarkerPath())) {
+    if (DurableFiles.exists(getMarkerPath())) {
       throw new DamagedStorageException("the previous run found damaged data");
     }
+    new SuspectFile(path).checkFile();
     DurableFiles.createDirectories(getLogPath());
     DurableFiles.createDirectories(getStorePath());
     // The data directory may be a mount point that others can read, and RocksDB follows the umask.
@@ -143,7 +144,10 @@ final class StateDirectory {
   boolean hasOnlyKnownFiles() throws IOException {
     return Files.isDirectory(path)
         && DurableFiles.listNames(path).stream()
-            .allMatch(name -> name.matches("log|store|DAMAGED|" + SEQUENCE_PATTERN));
+            .allMatch(
+                name ->
+                    name.matches(
+                        "log|store|DAMAGED|" + SuspectFile.MARKER_NAME + "|" + SEQUENCE_PATTERN));
   }
 
   /**
@@ -152,6 +156,11 @@ final class StateDirectory {
    */
   FileNameCounter readStoreSequence() throws IOException {
     return new FileNameCounter(path, SEQUENCE_PREFIX);
+  }
+
+  /** See {@link SuspectFile}. */
+  void recordIoError(Throwable error) {
+    new SuspectFile(path).recordError(error);
   }
 
   void markDamaged() throws IOException {

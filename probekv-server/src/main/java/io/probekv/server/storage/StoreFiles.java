@@ -79,7 +79,7 @@ final class StoreFiles {
               new ArrayList<>())) {
         List<Path> blobFiles = BlobFiles.listFiles(database, directory);
         for (Path file : blobFiles) {
-          if (!Files.exists(file)) {
+          if (!DurableFiles.exists(file)) {
             throw new DamagedStorageException("the blob file " + file + " is missing");
           }
         }
@@ -151,7 +151,7 @@ final class StoreFiles {
       reader.open(file.toString());
       reader.verifyChecksum();
     } catch (RocksDBException e) {
-      if (Files.exists(file)) {
+      if (DurableFiles.exists(file)) {
         throw RocksErrors.convertError(e);
       }
     }

@@ -24,6 +24,7 @@ final class SyncedSequenceFile implements Closeable {
   private final Path directory;
   private final Path path;
   private final DiskSpace diskSpace;
+  private final boolean hasExisted;
   private final long requiredSequence;
   private long savedSequence = INVALID_SEQUENCE;
   private @Nullable FileChannel channel;
@@ -32,7 +33,13 @@ final class SyncedSequenceFile implements Closeable {
     this.directory = directory;
     path = directory.resolve("synced-sequence");
     this.diskSpace = diskSpace;
-    requiredSequence = Files.notExists(path) ? 0 : readRequiredSequence(path);
+    hasExisted = DurableFiles.exists(path);
+    requiredSequence = hasExisted ? readRequiredSequence(path) : 0;
+  }
+
+  /** Returns whether an earlier run has created the file. */
+  boolean hasExisted() {
+    return hasExisted;
   }
 
   /** Returns the highest sequence that an earlier run may have saved, or 0 without a file. */

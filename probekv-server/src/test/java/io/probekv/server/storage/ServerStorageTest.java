@@ -77,6 +77,25 @@ class ServerStorageTest {
   }
 
   @Test
+  void firstStartWhoseFirstFrameIsTornIsNoDamage() throws Exception {
+    openFixture().close();
+    Path segment = findFiles("log/0*1\\.log").get(0);
+    byte[] bytes = Files.readAllBytes(segment);
+    Arrays.fill(bytes, 16, bytes.length, (byte) 0);
+    Files.write(segment, bytes);
+    Files.delete(findFiles("log/last-segment-.*").get(0));
+    Files.delete(segment.resolveSibling("synced-sequence"));
+    try (SyncedSequenceFile file =
+        new SyncedSequenceFile(segment.getParent(), new DiskSpace(segment))) {
+      assertThat(file.saveSequence(0)).isTrue();
+    }
+
+    try (StorageFixture fixture = openFixture()) {
+      assertThat(fixture.storage.wasDamaged()).isFalse();
+    }
+  }
+
+  @Test
   void viewIgnoresLaterDeletesInBothColumnFamilies() throws Exception {
     writeSampleData();
     try (StorageFixture fixture = openFixture();

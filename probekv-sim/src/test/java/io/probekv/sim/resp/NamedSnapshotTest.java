@@ -89,7 +89,7 @@ class NamedSnapshotTest {
     int shardId = resp.cluster.getMap().findShard(Key.of("key").getSlot()).id();
     int followerId = resp.cluster.getLeaderId(shardId) % SimRespCluster.SERVER_COUNT + 1;
 
-    resp.cluster.getServer(followerId).getDisk().setFreeBytes(60_000);
+    resp.cluster.getServer(followerId).getDisk().setFreeBytes(30_000);
     resp.simulator.runForMs(5000);
 
     assertThat(clients.awaitResult(admin.listAsync()))
@@ -99,9 +99,23 @@ class NamedSnapshotTest {
         .startsWith("-ERR")
         .contains(
             "dropped the snapshot 'old'",
-            "on server " + followerId + ", whose disk had 60000 bytes free");
+            "on server " + followerId + ", whose disk had 30000 bytes free");
     assertThat(readSnapshot("new", "key")).isEqualTo("new" + value);
     assertThat(resp.cluster.sumCounters(SnapshotCatalog.DROPPED_METRIC)).isEqualTo(1);
+  }
+
+  @Test
+  void valuesOnOneLoopDoNotCountForTheOthers() {
+    connection.runCommand("SET key " + "x".repeat(10_000));
+    createSnapshot("day");
+    connection.runCommand("DEL key");
+
+    resp.cluster.getServers().forEach(server -> server.getDisk().setFreeBytes(21_000));
+    resp.simulator.runForMs(8000);
+
+    assertThat(clients.awaitResult(admin.listAsync()))
+        .extracting(SnapshotInfo::state)
+        .containsExactly(SnapshotInfo.State.READY);
   }
 
   @Test

@@ -21,6 +21,9 @@ public interface LocalShards {
    */
   boolean hasLargeLockLoad(int shardId);
 
+  /** Returns the age of the loop's oldest unfinished read of uncached keys, or 0. */
+  long getReadAgeMs();
+
   /** Splits the shard if this loop leads it and {@code splitSlot} is inside its range. */
   void requestSplit(int shardId, int splitSlot, int childShardId);
 

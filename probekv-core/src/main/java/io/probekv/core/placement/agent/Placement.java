@@ -349,8 +349,7 @@ public final class Placement implements ClusterView, ReplicaListener {
       agent.checkIfOrphaned(status);
     }
     int loopIndex = loop.getLoopIndex();
-    PlacementMessage.LoopReport loopReport =
-        meter.createReport(ledGroups, replicas.getCheckpointWriteAgeMs());
+    PlacementMessage.LoopReport loopReport = meter.createReport(ledGroups, agent.getStoreStallMs());
     runOnFirstLoop(first -> first.recordLocalGroups(loopIndex, observations, loopReport));
   }
 

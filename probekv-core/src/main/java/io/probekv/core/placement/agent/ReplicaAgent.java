@@ -99,6 +99,13 @@ final class ReplicaAgent {
         status.committedMembership().index());
   }
 
+  /**
+   * Returns how long the loop's oldest checkpoint write or read of keys has waited for the store.
+   */
+  long getStoreStallMs() {
+    return Math.max(replicas.getCheckpointWriteAgeMs(), shards.getReadAgeMs());
+  }
+
   /** Returns the report of a group that this loop leads, or null for any other. */
   @Nullable GroupReport createReport(ReplicaStatus status, ShardInfo group) {
     if (status.role() != ReplicaStatus.Role.LEADER) {

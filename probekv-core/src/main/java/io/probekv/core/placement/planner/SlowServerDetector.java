@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the servers that stay much slower than their peers, by the worst of their appends, steal
- * time, cache misses and write stalls. Every limit rises with the slowest healthy servers' figure,
- * so a condition that many servers share makes none of them slow.
+ * time, cache misses and stalls of the store. Every limit rises with the slowest healthy servers'
+ * figure, so a condition that many servers share makes none of them slow.
  */
 final class SlowServerDetector {
   private static final Logger LOG = LoggerFactory.getLogger(SlowServerDetector.class);
@@ -186,7 +186,7 @@ final class SlowServerDetector {
             reports,
             settings),
         new ResourceComparison(
-            "write stall",
+            "store stall",
             ResourceWaits::writeStallMicros,
             1000.0 * settings.minWriteStallMs(),
             map,

@@ -9,6 +9,7 @@ import io.probekv.core.storage.StoreKeys;
 import io.probekv.core.storage.StoredValues;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Limits;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,6 +88,9 @@ public final class KeyLoader {
   private final LoadQueue smallLoads = new LoadQueue(64, 1, 6400);
   private final LoadQueue largeLoads = new LoadQueue(16, 16, 50_000);
 
+  /** When each read in progress started, from the oldest on. */
+  private final LongArrayList readStartMicros = new LongArrayList();
+
   public KeyLoader(Store store, ValueTable cache, MeterRegistry meters, LongSupplier clockMicros) {
     this.clockMicros = clockMicros;
     missTimer = LatencyTimers.getCacheMissTimer(meters);
@@ -106,6 +110,13 @@ public final class KeyLoader {
 
   ValueTable getCache() {
     return cache;
+  }
+
+  /** Returns the age of the oldest unfinished read, which no timer has yet, or 0. */
+  public long getReadAgeMs() {
+    return readStartMicros.isEmpty()
+        ? 0
+        : (clockMicros.getAsLong() - readStartMicros.getLong(0)) / 1000;
   }
 
   /** Returns whether a client's load of {@code keyCount} keys should be refused. */
@@ -175,9 +186,11 @@ public final class KeyLoader {
     load.readCount++;
     ValueTable.Mark mark = cache.createMark(cache.getEndPosition());
     long startMicros = clockMicros.getAsLong();
+    readStartMicros.add(startMicros);
     Supplier<List<byte @Nullable []>> task = () -> readValues(load.data.getStore(), keys);
     Consumer<List<byte @Nullable []>> onRead =
         values -> {
+          readStartMicros.rem(startMicros);
           // The duration of a bulk read depends on its size more than on the disk.
           if (keys.size() == 1) {
             missTimer.record(clockMicros.getAsLong() - startMicros, TimeUnit.MICROSECONDS);
