@@ -14,4 +14,4 @@ The shard served without the payment, and `accept-loss` listed nothing.
 
 **Cost.** By the earlier entry's measurement, a log sync takes 1.3 ms instead of 0.6, a payment's p50 is 0.8 to 1.5 ms higher, and its CPU time 2 to 3%. That was not measured again.
 
-**Tests.** `LostLogTailTest` and `ServerStorageTest.sequenceOfAnEntryIsSavedBeforeItsAcknowledgement`.
+**Tests.** `LostLogTailTest` and `ServerStorageTest.sequenceOfAnEntryIsSavedBeforeItsAcknowledgement`. The original script holds.

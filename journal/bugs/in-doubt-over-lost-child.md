@@ -14,4 +14,4 @@ that named the child. After `accept-loss`, their 16 keys stayed locked, and back
 **Cost.** After a loss, each leader looks through its transactions once a second. One that has such a transaction sends one query at a time, so 12,000 shards take about a minute.
 The keys stay locked while any shard is unavailable, and until cluster version 4.
 
-**Test.** `LostParticipantTest`.
+**Test.** `LostParticipantTest`. The original script holds.

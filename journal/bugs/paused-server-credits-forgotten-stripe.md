@@ -8,4 +8,4 @@ The server then sent credits to a stripe that the base key had forgotten: the co
 **Fix.** A hint is valid only in the cluster epoch in which it arrived. A server exchanges no message with another epoch, so it cannot commit with a hint from before the loss.
 Starting the lease at the request would miss the hints that a leader broadcasts. The cost is 8 bytes for each hint.
 
-**Test.** `AcceptLossTest.hintThatWaitedInAPausedServersSocketEndsWithItsEpoch` loses all five credits without the fix.
+**Test.** `AcceptLossTest.hintThatWaitedInAPausedServersSocketEndsWithItsEpoch` loses all five credits without the fix. The original script holds.

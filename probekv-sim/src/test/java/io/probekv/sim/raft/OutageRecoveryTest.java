@@ -131,6 +131,36 @@ class OutageRecoveryTest {
   }
 
   @Test
+  void votersThatWereAllDownInTurnServeAgainWithoutAnOperator() {
+    startOutage();
+    follower.startHandover();
+    cluster.runForMs(2000);
+    follower.killProcess();
+    isolateOnly(1, 4, 5, 6);
+    cluster.runForMs(OUTAGE_MS);
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      follower.startProcess();
+      cluster.commitValue();
+      follower.killProcess();
+    }
+  }
+
+  @Test
+  void trustedDiskStaysTrustedAfterARestart() {
+    startOutage();
+    follower.losePower();
+    follower.startProcess();
+    checkKeepsRecovering(follower);
+    follower.trustDisk();
+    cluster.commitValue();
+
+    follower.killProcess();
+    follower.startProcess();
+    assertThat(hasRecovered(follower)).isTrue();
+    cluster.commitValue();
+  }
+
+  @Test
   void oldDiskDoesNotRecoverFromAVoterThatTrustDiskHasBypassed() {
     startOutage();
     SimDisk.Image image = follower.disk.copyImage();
