@@ -12,6 +12,9 @@ final class DiskSpace {
   /** Kept free for elections, outcome records, flushes and compactions. */
   private static final long MAX_RESERVE_BYTES = 256 << 20;
 
+  /** A file system that reports no size counts as empty and this large, until a write fails. */
+  private static final long UNREPORTED_BYTES = 1L << 50;
+
   private static final long MIN_USABLE_BYTES = 1 << 20;
   private static final Pattern NO_SPACE_MESSAGE =
       Pattern.compile("No space left on device|Disk quota exceeded");
@@ -43,8 +46,9 @@ final class DiskSpace {
   void refreshFreeBytes() {
     try {
       // A volume can be resized while it is mounted.
-      totalBytes = totalReader.readBytes();
-      freeBytes = freeReader.readBytes();
+      long reportedBytes = totalReader.readBytes();
+      totalBytes = reportedBytes == 0 ? UNREPORTED_BYTES : reportedBytes;
+      freeBytes = reportedBytes == 0 ? UNREPORTED_BYTES : freeReader.readBytes();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -6,7 +6,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,6 +126,7 @@ final class FileDivider {
     long maxSpanBytes = Math.max(pieceSpanBytes, minSpanBytes);
     // Only such a step justifies rewriting the oldest run twice, or a file for each entry.
     boolean isRequired = SortedRun.sumFileSizes(stepFiles) > 2 * planner.computeStepBytes();
+    ToLongFunction<TableFile> spanIndex = createSpanIndex(stepFiles);
     MergeStep widest = null;
     for (SortedRun run : runs.subList(0, runs.size() - (isRequired ? 0 : 1))) {
       for (TableFile file : run.files()) {
@@ -130,7 +135,7 @@ final class FileDivider {
             || singleEntryNames.contains(file.name())) {
           continue;
         }
-        long spanBytes = computeSpanBytes(file, stepFiles);
+        long spanBytes = spanIndex.applyAsLong(file);
         MergeStep division =
             spanBytes <= maxSpanBytes
                 ? null
@@ -159,16 +164,20 @@ final class FileDivider {
         : null;
   }
 
-  /** Counts each of {@code files} at its largest key. */
-  private static long computeSpanBytes(TableFile spanning, List<TableFile> files) {
-    long spanBytes = 0;
-    for (TableFile file : files) {
-      if (Arrays.compareUnsigned(file.largestKey(), spanning.smallestKey()) >= 0
-          && Arrays.compareUnsigned(file.largestKey(), spanning.largestKey()) <= 0) {
-        spanBytes += file.sizeBytes();
-      }
+  /** Returns the bytes of {@code files} that a file spans. Each counts at its largest key. */
+  private static ToLongFunction<TableFile> createSpanIndex(List<TableFile> files) {
+    NavigableMap<byte[], Long> sumsByKey = new TreeMap<>(Arrays::compareUnsigned);
+    files.forEach(file -> sumsByKey.merge(file.largestKey(), file.sizeBytes(), Long::sum));
+    long sumBytes = 0;
+    for (Map.Entry<byte[], Long> entry : sumsByKey.entrySet()) {
+      sumBytes += entry.getValue();
+      entry.setValue(sumBytes);
     }
-    return spanBytes;
+    return file -> {
+      Map.Entry<byte[], Long> before = sumsByKey.lowerEntry(file.smallestKey());
+      return sumsByKey.getOrDefault(file.largestKey(), 0L)
+          - (before == null ? 0 : before.getValue());
+    };
   }
 
   void completeDivision(MergeStep division, List<String> outputNames) {

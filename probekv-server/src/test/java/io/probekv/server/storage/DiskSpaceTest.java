@@ -17,4 +17,14 @@ final class DiskSpaceTest {
     assertThatThrownBy(() -> diskSpace.rethrowUnlessFull(new IOException("Input/output error")))
         .isInstanceOf(UncheckedIOException.class);
   }
+
+  @Test
+  void fileSystemThatReportsNoSizeLimitsNothing() {
+    DiskSpace diskSpace = new DiskSpace(() -> 0, () -> 0);
+
+    assertThat(diskSpace.getFreeBytes()).isGreaterThan(1L << 40);
+    assertThat(
+            StorageSettings.forMemory(16 << 20).computeWriteBufferBytes(diskSpace.getTotalBytes()))
+        .isEqualTo(5 << 20);
+  }
 }
