@@ -7,5 +7,5 @@
 **Fix.** Pages carry a `ReadScope`. The standby takes only those with its plan's epoch and no key filter, from the feed and from the first copy. That replaces its own comparison of epochs.
 A filter is not fatal, because no filtered page was taken: the standby names it in `problems`, and continues once it is removed. A primary of 1.2.0 reports no filter, so the fix needs an upgraded primary.
 
-**Tests.** `StandbyTest.standbyWaitsWhileItsUserHasKeyPatterns`, with the production filter. The script holds after the fix, and the standby names the patterns.
-One run before the fix held too, but only because the primary refused the changed user's connection. That refusal was not explained.
+**Tests.** `StandbyTest.standbyWaitsWhileItsUserHasKeyPatterns`, with the production filter, fails without the fix. The script shows the bug on 1.2.0, and holds now.
+One run on the unreleased code before the fix held too, but only because the primary refused the changed user's connection. That refusal was not explained.

@@ -5,4 +5,4 @@
 **Cause.** The manual moved the clients first, and then started the consumers without a cursor.
 
 **Fix.** The manual sets the standby's retention first, and continues from the promoted cluster's oldest cursor. The move from a standalone server starts the consumers before the clients.
-The product is unchanged, so the script, which follows the old steps, still skips commits. Its control follows the new steps.
+The product is unchanged, so the script, which follows the old steps, cannot hold. Its control follows the new steps, and held with 600 of 600.

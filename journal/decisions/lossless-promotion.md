@@ -40,5 +40,5 @@ It covers any cause that is local to one server, such as its credentials.
 
 `bin/simulate standby` now limits the link's bandwidth and cuts single servers. A promotion must be lossless unless the primary is down or cut off, and there the default must fail.
 In the first run of seeds 100 to 259, three exceeded the 10 s limit. In two, the first shard's leader moved and the timers restarted; the drivers of one server now share them.
-In the third, the new fault delivered old replies during the cut; the scenario now lets those arrive first. All 160 then passed.
+In the third, the new fault delivered old replies during the cut; the scenario now lets those arrive first. All 160 then passed, and later seeds 300 to 499.
 A first version counted input when it was polled, not when it arrived, so an idle follower reported bytes that were seconds old.
