@@ -6,7 +6,7 @@ import type { Command, Connection } from "./connection.js";
 import { createLocalError, excludeCommit, ProbeKvError } from "./errors.js";
 import { type Argument, toBytes } from "./operations.js";
 import { encodeInteractiveOptions, encodeRequestOptions } from "./options.js";
-import type { Server } from "./server.js";
+import type { ConnectionPool } from "./pool.js";
 
 const MAX_REASON_BYTES = 128;
 const UNAWAITED_STEP = "the transaction's function returned while one of its steps was pending; await each of them";
@@ -15,7 +15,7 @@ const UNAWAITED_STEP = "the transaction's function returned while one of its ste
 export class Attempt {
   /** It stays set if the transaction's function catches it. */
   failure?: ProbeKvError;
-  #lease?: [Server, Connection];
+  #lease?: [ConnectionPool, Connection];
   #token?: Buffer;
   #hasEnded = false;
   #hasBodyReturned = false;
@@ -87,11 +87,11 @@ export class Attempt {
 
   close(): void {
     if (this.#lease) {
-      const [server, connection] = this.#lease;
+      const [pool, connection] = this.#lease;
       if (!this.#hasEnded) {
         connection.close();
       }
-      server.releaseConnection(connection);
+      pool.releaseConnection(connection);
     }
     this.#lease = undefined;
     this.#hasEnded = true;
@@ -145,8 +145,8 @@ export class Attempt {
     const { retries } = this.call;
     try {
       if (!this.#lease) {
-        const server = this.call.chooseServer(key);
-        this.#lease = [server, await server.acquireConnection(retries.getReplyTimeoutMs())];
+        const pool = this.call.chooseServer(key).pools.transactions;
+        this.#lease = [pool, await pool.acquireConnection(retries.getReplyTimeoutMs())];
       }
       return await this.call.sendCommand(this.#lease[1], createCommand);
     } catch (error) {

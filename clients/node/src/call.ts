@@ -53,15 +53,15 @@ export class Call {
   }
 
   /**
-   * Sends a command that is safe to repeat, until it succeeds or the retries end. After contention it takes a
-   * connection of its own, on which it can wait for a lock.
+   * Sends a command that is safe to repeat, until it succeeds or the retries end. After contention or an outage
+   * it takes a connection of its own, on which it can wait without delaying others.
    */
   async runCommand(key: Argument, createCommand: () => Command, isPipelined: boolean): Promise<unknown> {
     for (;;) {
       try {
         const server = this.chooseServer(key);
         const reply = await (isPipelined
-          ? this.sendCommand(server.getPipeline(), createCommand)
+          ? this.#callPipelined(server, createCommand)
           : this.#callAlone(server, createCommand));
         this.context.budget.recordSuccess();
         return reply;
@@ -69,18 +69,32 @@ export class Call {
         if (!(error instanceof ProbeKvError)) {
           throw error;
         }
-        isPipelined &&= !isContention(error.ownCode);
+        isPipelined &&= error.ownCode === "OVERLOADED";
         await this.waitOrThrow(this.isIdempotent ? error : excludeCommit(error));
       }
     }
   }
 
+  async #callPipelined(server: Server, createCommand: () => Command): Promise<unknown> {
+    const pipeline = server.getPipeline();
+    try {
+      return await this.sendCommand(pipeline, createCommand);
+    } catch (error) {
+      if (!pipeline.isAbandoned) {
+        throw error;
+      }
+      this.retries.recordUnknownOutcome();
+      return this.#callAlone(server, createCommand);
+    }
+  }
+
   async #callAlone(server: Server, createCommand: () => Command): Promise<unknown> {
-    const connection = await server.acquireConnection(this.retries.getReplyTimeoutMs());
+    const pool = this.isIdempotent ? server.pools.executes : server.pools.reads;
+    const connection = await pool.acquireConnection(this.retries.getReplyTimeoutMs());
     try {
       return await this.sendCommand(connection, createCommand);
     } finally {
-      server.releaseConnection(connection);
+      pool.releaseConnection(connection);
     }
   }
 }

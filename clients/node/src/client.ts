@@ -25,7 +25,7 @@ export interface ClientOptions {
   failoverTimeoutMs?: number;
   /** With false, the client connects only to the given addresses. */
   routesToLeaders?: boolean;
-  /** Limits the interactive transactions, polls and lock waits at each server; more wait. The default is 128. */
+  /** Limits each of the transactions, the reads and polls, and the waiting executes at a server. The default is 128. */
   maxConnections?: number;
 }
 

@@ -38,13 +38,19 @@ export interface ConnectionOwner {
   readonly host: string;
   readonly port: number;
   /** The connection has waited for a reply for half of the failover timeout. */
-  handleResponseTimeout(): void;
+  handleResponseTimeout(connection: Connection): void;
   handleFailure(): void;
+}
+
+/** After the application has blocked the event loop, timers run before the replies that wait in the sockets are read. */
+function runAfterPoll(callback: () => void): () => void {
+  return () => setImmediate(callback);
 }
 
 export class Connection {
   isOpen = true;
   isReady = false;
+  isAbandoned = false;
   readonly #redis: Redis;
   readonly #ready: Promise<void>;
   readonly #responseTimer: NodeJS.Timeout;
@@ -72,8 +78,10 @@ export class Connection {
       disableClientInfo: true,
     });
     this.#redis.on("error", (error) => (this.#closeCause = this.isOpen ? error.message : this.#closeCause));
+    // ioredis handles only a socket's first error. A TLS alert and a reset are two.
+    this.#redis.on("connect", () => this.#redis.stream.on("error", () => this.#fail()));
     this.#redis.on("end", () => this.#fail());
-    this.#responseTimer = setInterval(() => this.#checkResponseTimeout(), failoverTimeoutMs / 2).unref();
+    this.#responseTimer = setInterval(runAfterPoll(() => this.#checkResponseTimeout()), failoverTimeoutMs / 2).unref();
     this.#ready = this.#connect(credentials, 2 * failoverTimeoutMs);
     // sendCommand reports the failure.
     this.#ready.catch(() => {});
@@ -98,8 +106,14 @@ export class Connection {
     return this.#writeCommand(command, timeoutMs);
   }
 
-  hasPendingCommands(): boolean {
-    return this.#pendingCount > 0;
+  getPendingCount(): number {
+    return this.#pendingCount;
+  }
+
+  /** Closes a pipeline whose replies have stopped, so that each of its calls can resend on a connection of its own. */
+  abandon(): void {
+    this.isAbandoned = true;
+    this.close("its replies stopped");
   }
 
   /** The server rolls back the transactions of a closed connection. */
@@ -134,16 +148,20 @@ export class Connection {
   #writeCommand(command: Command, timeoutMs: number): Promise<unknown> {
     this.#corkUntilTurnEnds();
     this.#pendingCount++;
-    const initialReplyCount = this.#replyCount;
     return new Promise((resolve, reject) => {
-      const timer = setTimeout(() => {
-        reject(this.#createError("OUTCOME_UNKNOWN", "no reply before the timeout"));
-        // A short deadline says nothing about the other commands of a shared connection.
-        if (this.#pendingCount === 1 || (this.#replyCount === initialReplyCount && timeoutMs >= 10_000)) {
-          this.close("no reply before the timeout");
+      let isSettled = false;
+      const expireCommand = (): void => {
+        if (!isSettled) {
+          reject(this.#createError("OUTCOME_UNKNOWN", "no reply before the timeout"));
+          // A short deadline says nothing about the other commands of a shared connection.
+          if (this.#pendingCount === 1) {
+            this.close("no reply before the timeout");
+          }
         }
-      }, timeoutMs);
+      };
+      const timer = setTimeout(runAfterPoll(expireCommand), timeoutMs);
       const settleCommand = (): void => {
+        isSettled = true;
         clearTimeout(timer);
         this.#pendingCount--;
         this.#replyCount++;
@@ -175,8 +193,8 @@ export class Connection {
   }
 
   #checkResponseTimeout(): void {
-    if (this.#pendingCount > 0 && this.#replyCount === this.#previousReplyCount) {
-      this.owner.handleResponseTimeout();
+    if (this.isOpen && this.#pendingCount > 0 && this.#replyCount === this.#previousReplyCount) {
+      this.owner.handleResponseTimeout(this);
     }
     this.#previousReplyCount = this.#pendingCount > 0 ? this.#replyCount : -1;
   }

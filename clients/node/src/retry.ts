@@ -80,6 +80,10 @@ export class RetryPolicy {
       : Math.max(0, this.#deadline - performance.now()) + DEADLINE_MARGIN_MS;
   }
 
+  recordUnknownOutcome(): void {
+    this.#hasUnknownAttempt = true;
+  }
+
   /** Resolves when the next attempt may start after `error`, or rejects with the error of the whole call. */
   async waitOrThrow(error: ProbeKvError): Promise<void> {
     this.#hasUnknownAttempt ||= error.ownCode === "OUTCOME_UNKNOWN";

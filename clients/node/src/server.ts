@@ -2,6 +2,7 @@
 
 import { type Command, Connection, type ConnectionOwner, type ConnectionSettings } from "./connection.js";
 import { ProbeKvError } from "./errors.js";
+import { ConnectionPool, type PoolOwner } from "./pool.js";
 
 const AVOIDANCE_MS = 5000;
 
@@ -9,12 +10,9 @@ export interface ServerSettings extends ConnectionSettings {
   maxConnections: number;
 }
 
-export class Server implements ConnectionOwner {
-  readonly #idleConnections: Connection[] = [];
-  readonly #leasedConnections = new Set<Connection>();
-  /** Each resumes a call that waits for a lease, in the order of their arrival. */
-  readonly #waiters = new Set<() => void>();
-  #leaseCount = 0;
+export class Server implements ConnectionOwner, PoolOwner {
+  /** A transaction's function may await a call of another kind, so no two kinds wait for the same connections. */
+  readonly pools: Record<"transactions" | "reads" | "executes", ConnectionPool>;
   #pipeline?: Connection;
   /** Carries only commands that never wait for a lock. */
   #control?: Connection;
@@ -26,7 +24,10 @@ export class Server implements ConnectionOwner {
     readonly host: string,
     readonly port: number,
     private readonly settings: ServerSettings,
-  ) {}
+  ) {
+    const createPool = (): ConnectionPool => new ConnectionPool(this, settings.maxConnections);
+    this.pools = { transactions: createPool(), reads: createPool(), executes: createPool() };
+  }
 
   isAvoided(): boolean {
     return performance.now() < this.#avoidanceExpiry;
@@ -34,45 +35,20 @@ export class Server implements ConnectionOwner {
 
   /** Returns the connection that calls share. The server aborts a command whose lock wait delays them. */
   getPipeline(): Connection {
-    return (this.#pipeline = this.#pipeline?.isOpen ? this.#pipeline : this.#openConnection());
+    return (this.#pipeline = this.#pipeline?.isOpen ? this.#pipeline : this.openConnection());
   }
 
   async callControl(command: Command): Promise<unknown> {
-    this.#control = this.#control?.isOpen ? this.#control : this.#openConnection();
+    this.#control = this.#control?.isOpen ? this.#control : this.openConnection();
     return this.#control.sendCommand(command, this.settings.failoverTimeoutMs);
   }
 
-  /** Returns a connection that no other call uses until `releaseConnection`. */
-  async acquireConnection(timeoutMs: number): Promise<Connection> {
-    if (this.#leaseCount < this.settings.maxConnections) {
-      this.#leaseCount++;
-    } else {
-      await this.#waitForLease(timeoutMs);
-    }
-    try {
-      let connection = this.#idleConnections.pop();
-      while (connection && !connection.isOpen) {
-        connection = this.#idleConnections.pop();
-      }
-      connection ??= this.#openConnection();
-      this.#leasedConnections.add(connection);
-      return connection;
-    } catch (error) {
-      this.#returnLease();
-      throw error;
-    }
-  }
-
-  releaseConnection(connection: Connection): void {
-    this.#leasedConnections.delete(connection);
-    if (connection.isOpen) {
-      this.#idleConnections.push(connection);
-    }
-    this.#returnLease();
-  }
-
   /** A lock wait and an unresponsive server both delay a reply. A PING on another connection tells them apart. */
-  handleResponseTimeout(): void {
+  handleResponseTimeout(connection: Connection): void {
+    if (connection === this.#pipeline && connection.getPendingCount() > 1) {
+      // Its first command may wait for an unavailable shard, or a load balancer may have a dead server behind it.
+      connection.abandon();
+    }
     if (this.#isProbing) {
       return;
     }
@@ -90,7 +66,7 @@ export class Server implements ConnectionOwner {
   }
 
   isIdle(): boolean {
-    return this.#leaseCount === 0 && !this.#pipeline?.hasPendingCommands();
+    return Object.values(this.pools).every((pool) => pool.isIdle()) && !this.#pipeline?.getPendingCount();
   }
 
   close(): void {
@@ -99,12 +75,13 @@ export class Server implements ConnectionOwner {
   }
 
   #closeConnections(cause: string): void {
-    for (const connection of [this.#pipeline, this.#control, ...this.#idleConnections, ...this.#leasedConnections]) {
+    const pooled = Object.values(this.pools).flatMap((pool) => pool.listConnections());
+    for (const connection of [this.#pipeline, this.#control, ...pooled]) {
       connection?.close(cause);
     }
   }
 
-  #openConnection(): Connection {
+  openConnection(): Connection {
     if (this.#isClosed) {
       throw new ProbeKvError("UNAVAILABLE", `the client has closed its connections to ${this.host}:${this.port}`);
     }
@@ -112,36 +89,6 @@ export class Server implements ConnectionOwner {
       return new Connection(this, this.settings);
     } catch (error) {
       throw new ProbeKvError("UNAVAILABLE", `cannot load the credentials: ${String(error)}`);
-    }
-  }
-
-  #waitForLease(timeoutMs: number): Promise<void> {
-    return new Promise((resolve, reject) => {
-      const timer = setTimeout(() => {
-        this.#waiters.delete(resumeCall);
-        reject(new ProbeKvError("OVERLOADED", `all ${this.settings.maxConnections} connections stayed in use`));
-      }, timeoutMs);
-      const resumeCall = (): void => {
-        clearTimeout(timer);
-        if (this.isAvoided()) {
-          // The calls in the queue must not wait for the failed server's timeouts one after the other.
-          queueMicrotask(() => this.#returnLease());
-          reject(new ProbeKvError("UNAVAILABLE", `a connection to ${this.host}:${this.port} has failed`));
-        } else {
-          resolve();
-        }
-      };
-      this.#waiters.add(resumeCall);
-    });
-  }
-
-  #returnLease(): void {
-    const [resumeCall] = this.#waiters;
-    if (resumeCall) {
-      this.#waiters.delete(resumeCall);
-      resumeCall();
-    } else {
-      this.#leaseCount--;
     }
   }
 }

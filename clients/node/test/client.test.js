@@ -3,7 +3,9 @@ import assert from "node:assert/strict";
 import { Buffer } from "node:buffer";
 import { execFileSync } from "node:child_process";
 import { randomUUID } from "node:crypto";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { createServer } from "node:net";
 import { env } from "node:process";
 import { afterEach, beforeEach, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
@@ -191,6 +193,42 @@ test("the feed resumes at a cursor", { timeout: 120_000 }, async () => {
   await write(new Operations().put(tag + TEXT, Buffer.of(0xff)));
   const resumed = await client.subscribe({ cursor: subscription.cursor, prefixes: [tag] });
   assert.deepEqual(await readWrites(resumed), [["put", tag + TEXT, Buffer.of(0xff), null]]);
+});
+
+test("transactions that fill their pool can still read through the client", async (context) => {
+  const limited = createWriter({ maxConnections: 1 });
+  context.after(() => limited.close());
+  const readFee = async (txn) => txn.putInt(balance, (await txn.getInt(balance, FOR_UPDATE)) + (await limited.getInt(tag)));
+  await limited.runTransaction(readFee, { timeoutMs: 20_000 });
+  assert.equal(await client.get(balance), "0");
+});
+
+/** Answers the commands of each connection in order, and none from the first that has the text "stall". */
+async function startStallingServer(context) {
+  const server = createServer((socket) => {
+    let isStalled = false;
+    socket.on("error", () => {});
+    socket.on("data", (data) => {
+      for (const command of data.toString().split("*").slice(1)) {
+        isStalled ||= command.includes("stall");
+        if (!isStalled) {
+          socket.write("+OK\r\n");
+        }
+      }
+    });
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close());
+  return `127.0.0.1:${server.address().port}`;
+}
+
+test("an execute without a reply delays no other for long", async (context) => {
+  const stalled = new Client(await startStallingServer(context), { routesToLeaders: false });
+  context.after(() => stalled.close());
+  const operations = new Operations().add("key", 1);
+  await stalled.execute("first", operations);
+  stalled.execute("stall", operations, { maxAttempts: 1 }).catch(() => {});
+  await stalled.execute("second", operations, { timeoutMs: 9000 });
 });
 
 test("no commit is sent after the deadline", async () => {

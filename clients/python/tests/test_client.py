@@ -14,6 +14,7 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from probekv import Client, Credentials, Operations, Outcome, ProbeKvError, ScanBounds, TransactionOptions, divide_slots
+from probekv.locks import ProcessLock
 
 ADDRESS = os.environ["PROBEKV_RESP_ADDRESS"]
 USERS = Path(os.environ["PROBEKV_USERS"])
@@ -173,6 +174,14 @@ class ClientTest(unittest.TestCase):
         client = self.enterContext(Client(f"127.0.0.1:{silent_server.getsockname()[1]}", failover_timeout_seconds=60))
         signal.setitimer(signal.ITIMER_REAL, 0.3)
         self.assertRaisesRegex(TimeoutError, "from the handler", client.get, self.balance)
+
+    def test_forked_process_does_not_inherit_a_held_lock(self):
+        lock = ProcessLock()
+        with lock.get_lock():
+            if (pid := os.fork()) == 0:
+                os._exit(0 if lock.get_lock().acquire(blocking=False) else 1)
+            self.assertFalse(lock.get_lock().acquire(blocking=False))
+        self.assertEqual(os.waitpid(pid, 0)[1], 0)
 
     def test_long_decline_is_stored(self):
         for function in (lambda txn: txn.decline("支" * 43), lambda txn: txn.add(self.balance, 1)):

@@ -5,7 +5,6 @@ import selectors
 import signal
 import socket
 import ssl
-import threading
 import time
 import traceback
 from collections import deque
@@ -18,6 +17,7 @@ from typing import Any, Self
 import redis
 
 from .errors import ErrorCode, ProbeKvError, parse_error
+from .locks import ProcessLock
 
 AVOIDANCE_SECONDS = 5.0
 # Neither takes a file descriptor. Windows has no poll.
@@ -92,7 +92,7 @@ class Server:
         self._credentials = credentials
         self._failover_timeout = failover_timeout_seconds
         self._idle_connections: deque[Connection] = deque()
-        self._probe_lock = threading.Lock()
+        self._probe_lock = ProcessLock()
         self._probe_expiry = 0.0
         self._is_responsive = True
         self._avoidance_expiry = 0.0
@@ -172,7 +172,7 @@ class Server:
                 raise redis.TimeoutError(f"no reply to PING within {self._failover_timeout} s")
 
     def _probe_server(self) -> bool:
-        with self._probe_lock:
+        with self._probe_lock.get_lock():
             if time.monotonic() >= self._probe_expiry:
                 self._is_responsive = False
                 with suppress(ProbeKvError):

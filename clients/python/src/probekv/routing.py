@@ -2,13 +2,13 @@
 
 import bisect
 import random
-import threading
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from .connection import Server
 from .errors import ErrorCode, ProbeKvError
+from .locks import ProcessLock
 
 SLOT_COUNT = 65536
 REFRESH_INTERVAL_SECONDS = 5.0
@@ -57,7 +57,7 @@ class Router:
         # The first slot and the leader of each shard. Until SLOTS has answered, the seeds share the slots.
         seeds = random.sample(list(self._seeds.values()), len(self._seeds))
         self._table = ([index * SLOT_COUNT // len(seeds) for index in range(len(seeds))], seeds)
-        self._refresh_lock = threading.Lock()
+        self._refresh_lock = ProcessLock()
         self._refresh_time = -REFRESH_INTERVAL_SECONDS
         self._is_closed = False
 
@@ -86,7 +86,8 @@ class Router:
         return random.choice([server for server in responsive if server is not failed_server] or responsive or servers)
 
     def _refresh_table(self, failed_server: Server | None, timeout_seconds: float) -> None:
-        if not self._refresh_lock.acquire(blocking=False):
+        lock = self._refresh_lock.get_lock()
+        if not lock.acquire(blocking=False):
             return
         try:
             # The attempt that follows reports any error that is not specific to SLOTS.
@@ -95,7 +96,7 @@ class Router:
                 self._install_table(sorted(server.call_command([b"SLOTS"], timeout_seconds)))
         finally:
             self._refresh_time = time.monotonic()
-            self._refresh_lock.release()
+            lock.release()
 
     def _install_table(self, shards: list[tuple[int, int, bytes, int, int, int]]) -> None:
         if not shards:
