@@ -2,6 +2,7 @@ package io.probekv.sim.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.client.ClusterReply;
@@ -18,6 +19,7 @@ import io.probekv.protocol.stripe.StripeValue;
 import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.LossOperator;
 import io.probekv.sim.cluster.SimServer;
+import io.probekv.sim.cluster.SimTransaction;
 import io.probekv.sim.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,6 +116,31 @@ final class AcceptLossTest extends TwoShardFixture {
     }
     simulator.runForMs(5000);
     assertThat(readBothKeys()).containsExactly("6", "5");
+  }
+
+  @Test
+  void creditThatWasRoutedInALostEpochIsNotResentInTheNext() {
+    assertThat(cluster.awaitReply(startCommit())).isEqualTo(OK);
+    restripeSecondKey(0, 1);
+    SimServer paused = listFollowers(1).get(0);
+    network.deliverMessage(
+        new Envelope(
+            paused.getId(), getLeader(2).getId(), new StripeMessage.QueryStripes(2, 0, secondKey)));
+    simulator.runForMs(50);
+    Runnable deliverPrepares = holdMessages(ShardMessage.Prepare.class::isInstance);
+    var commit = beginTransaction(paused).commit(createAdd(firstKey, 1), createAdd(secondKey, 1));
+    simulator.runUntil("a prepare", 100, () -> !heldMessages.isEmpty());
+    paused.getProcess().pause();
+    deliverPrepares.run();
+    destroyDisks(List.of(getLeader(2), coordinator, observer), observer);
+    acceptLosses();
+
+    paused.getProcess().resume();
+
+    assertThat(SimTransaction.getErrorCode(cluster.awaitReply(commit)))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    simulator.runForMs(5000);
+    assertThat(readBothKeys()).containsExactly("1", null);
   }
 
   @Test

@@ -270,6 +270,11 @@ final class WriteCommit extends CoordinatorOperation implements CommitAttempt {
    * others in doubt.
    */
   private boolean checkParticipants() {
+    if (transaction.precedesLoss()) {
+      transaction.abort(
+          ErrorCode.UNAVAILABLE, "the transaction began before an accepted loss of data");
+      return false;
+    }
     int[] shardIds = getParticipants().getShardIds();
     for (int shardId : shardIds) {
       ShardLinks.Link link = context.links().getLink(shardId);

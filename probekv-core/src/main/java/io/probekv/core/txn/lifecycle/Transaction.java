@@ -56,6 +56,7 @@ public final class Transaction extends TrackedTransaction {
   private final HeldLocks locks = new HeldLocks();
 
   private final long startMicros;
+  private final long epochId;
   private final MemoryCharge charge;
   private long requestBytes;
   private final RequestQueue requests = new RequestQueue();
@@ -104,6 +105,12 @@ public final class Transaction extends TrackedTransaction {
     session.getQuota().recordBegin();
     charge = new MemoryCharge(context.loop().getMemory(), txnId);
     this.startMicros = context.loop().getMonotonicMicros();
+    epochId = context.loop().getEpochId();
+  }
+
+  /** Returns whether its server has learned of an accepted loss since it began. */
+  public boolean precedesLoss() {
+    return epochId != context.loop().getEpochId();
   }
 
   public CoordinatorContext getContext() {

@@ -43,6 +43,9 @@ public final class ShardCall extends PendingWait {
   private final ShardLinks.Link link;
   private final boolean isIdempotent;
 
+  /** The cluster epoch in which it was first sent. */
+  private final long epochId;
+
   /** The indexes, in the request, of the keys that this call reads, or null for all. */
   private @Nullable IntArrayList keyIndexes;
 
@@ -72,6 +75,7 @@ public final class ShardCall extends PendingWait {
     this.fixedServerId = fixedServerId;
 
     this.isIdempotent = isIdempotent;
+    epochId = context.loop().getEpochId();
 
     link = context.links().getLink(getShardId());
     if (message instanceof ShardMessage.Prepare) {
@@ -100,6 +104,13 @@ public final class ShardCall extends PendingWait {
   }
 
   public void sendMessage() {
+    if (epochId != context.loop().getEpochId() && message instanceof ShardMessage.Prepare prepare) {
+      // Its writes may rest on a lost log, such as a credit to a stripe that its base has
+      // forgotten.
+      message =
+          new ShardMessage.Cancel(
+              getShardId(), prepare.txnId(), getWaitId(), prepare.startTimestamp());
+    }
     serverId = fixedServerId != 0 ? fixedServerId : context.router().getLeader(getShardId());
     resendAtMs =
         context.links().getRunningMs()
