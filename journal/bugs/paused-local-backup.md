@@ -10,4 +10,4 @@
 
 **Tests.** `WholeCopyProcessTest.rangeIsScannedAgainAfterItsTransactionHasTimedOut`.
 
-**Original script.** backup/paused-local-backup-exits showed the bug before the fix, and holds after it.
+**Original script.** backup/paused-local-backup-exits showed the bug before the fix, and holds after it. operator/paused-restore-exits, the same for a restore, holds too.

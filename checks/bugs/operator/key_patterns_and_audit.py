@@ -66,7 +66,9 @@ def check_user(cluster: LocalCluster, log_directory: str) -> dict[str, object]:
     backup = Path(cluster.root, "refunds.backup")
     cluster.run_command("backup", "--connect", cluster.addresses, "--tls-dir", users / "refunds", backup)
     admin.call_until_deadline("DEL", "own", "card")
-    cluster.run_command("restore", *admin_options, backup)
+    refusal = cluster.run_command("restore", *admin_options, backup, check=False)[1]
+    results["filtered backup"] = "pass --allow-partial" in refusal and not admin.scan_keys()
+    cluster.run_command("restore", *admin_options, "--allow-partial", backup)
     results["backup"] = admin.scan_keys() == {"own": "1"}
     user_file = Path(cluster.certificate_directory, "server/users.txt")
     user_file.write_text(user_file.read_text().replace("keys=own*", "keys=other*"))

@@ -112,6 +112,10 @@ public final class FeedReads {
       if (error != null) {
         FeedSession failed = detachSession();
         sessions.closeSession(failed);
+        if (ClientThreads.unwrapFailure(error) instanceof ProbeKvException failure
+            && failure.getCode() == ErrorCode.OVERLOADED) {
+          sessions.closeIdleSessionsWithLargePages();
+        }
         if (failed.hasReplied()) {
           // The error may precede this command.
           acquireSession(/* mayReuse= */ false);

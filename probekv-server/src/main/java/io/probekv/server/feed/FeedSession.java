@@ -100,6 +100,10 @@ final class FeedSession {
     return hasLastBatch;
   }
 
+  boolean hasLargePages() {
+    return largePages.hasBytes();
+  }
+
   boolean hasReplied() {
     return hasReplied;
   }

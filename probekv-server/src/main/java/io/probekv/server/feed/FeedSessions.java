@@ -97,6 +97,14 @@ final class FeedSessions {
     session.close();
   }
 
+  /** Frees what was read ahead for clients that may never return. */
+  void closeIdleSessionsWithLargePages() {
+    idleTimers.keySet().stream()
+        .filter(FeedSession::hasLargePages)
+        .toList()
+        .forEach(this::closeSession);
+  }
+
   private void makeRoom(int shardCount) {
     long limit = totalCreditBytes / shardCount / MergedSubscription.MIN_SHARD_CREDIT_BYTES;
     limit = Math.max(MIN_SESSION_LIMIT, Math.min(MAX_SESSION_LIMIT, limit));

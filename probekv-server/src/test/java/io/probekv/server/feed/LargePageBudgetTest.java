@@ -14,11 +14,22 @@ final class LargePageBudgetTest {
     assertThat(first.tryReserve(60)).isTrue();
     assertThat(second.tryReserve(41)).isFalse();
     assertThat(second.tryReserve(40)).isTrue();
-    assertThat(first.tryReserve(1)).isFalse();
     first.close();
     assertThat(first.tryReserve(1)).isFalse();
     assertThat(second.tryReserve(360)).isTrue();
     assertThat(second.tryReserve(1)).isFalse();
+  }
+
+  @Test
+  void holdersCanCompleteTheirCommitsAndTheOldestIsRefusedLast() {
+    assertThat(first.tryReserve(60)).isTrue();
+    assertThat(second.tryReserve(40)).isTrue();
+    assertThat(budget.new Share().tryReserve(1)).isFalse();
+
+    assertThat(second.tryReserve(200)).isTrue();
+    assertThat(second.tryReserve(1)).isFalse();
+    assertThat(first.tryReserve(100)).isTrue();
+    assertThat(first.tryReserve(1)).isFalse();
   }
 
   @Test
