@@ -8,13 +8,20 @@ import java.util.Map;
  * an overload. A small constant refill lets a label with little traffic retry too. Not thread-safe.
  *
  * <p>The calls that an outage delays come back together and displace as many new ones. Each
- * therefore leaves a credit, with which one refused call retries slowly instead of failing.
+ * therefore leaves a credit, with which one refused call retries slowly instead of failing. Early
+ * in an outage it leaves it at once, so that the credit precedes the burst. Otherwise it does so
+ * when it commits: a credit would expire before a long outage ends, or only enlarge the backlog.
  */
 public final class RetryBudget {
   private static final double CAPACITY = 200;
   private static final double TOKENS_PER_COMMIT = 0.1;
   private static final double TOKENS_PER_MICROSECOND = 10e-6;
   private static final long CREDIT_LIFETIME_MICROS = 5_000_000;
+
+  /** An outage is early for this long. It ends once it has delayed no new call for the gap. */
+  private static final long EARLY_OUTAGE_MICROS = 3_000_000;
+
+  private static final long OUTAGE_GAP_MICROS = 1_000_000;
   private static final double START_REFUSALS_PER_COMMIT = 0.5;
   private static final long EXCESS_LIFETIME_MICROS = 500_000;
   private static final int MAX_LABELS = 1_024;
@@ -23,6 +30,8 @@ public final class RetryBudget {
     double tokens = CAPACITY;
     long refilledAtMicros;
     double outageCredits;
+    long outageStartMicros;
+    long outageEndMicros = Long.MIN_VALUE;
 
     /** The refused starts beyond {@link #START_REFUSALS_PER_COMMIT}, with exponential decay. */
     double excessRefusalCount;
@@ -31,17 +40,26 @@ public final class RetryBudget {
   /** The labels that have failed, least recently used first. Any other has a full bucket. */
   private final Map<String, Bucket> bucketsByLabel = new LinkedHashMap<>(16, 0.75f, true);
 
-  void recordCommit(String label) {
+  void recordCommit(String label, boolean leavesCredit) {
     Bucket bucket = bucketsByLabel.get(label);
     if (bucket != null) {
+      bucket.outageCredits += leavesCredit ? 1 : 0;
       bucket.tokens = Math.min(CAPACITY, bucket.tokens + TOKENS_PER_COMMIT);
       bucket.excessRefusalCount =
           Math.max(0, bucket.excessRefusalCount - START_REFUSALS_PER_COMMIT);
     }
   }
 
-  void recordOutage(String label, long nowMicros) {
-    refillBucket(label, nowMicros).outageCredits++;
+  /** Records a call that an outage has begun to delay, and returns whether it left its credit. */
+  boolean recordOutage(String label, long nowMicros) {
+    Bucket bucket = refillBucket(label, nowMicros);
+    if (nowMicros > bucket.outageEndMicros) {
+      bucket.outageStartMicros = nowMicros;
+    }
+    bucket.outageEndMicros = nowMicros + OUTAGE_GAP_MICROS;
+    boolean isEarly = nowMicros - bucket.outageStartMicros < EARLY_OUTAGE_MICROS;
+    bucket.outageCredits += isEarly ? 1 : 0;
+    return isEarly;
   }
 
   boolean tryAcquireToken(String label, long nowMicros) {

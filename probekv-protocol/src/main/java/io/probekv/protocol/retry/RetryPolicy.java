@@ -66,6 +66,7 @@ public final class RetryPolicy {
   private int contentionCount;
   private int refusalCount;
   private boolean affectedByOutage;
+  private boolean hasLeftCredit;
   private boolean outcomeUnknown;
 
   /**
@@ -139,7 +140,7 @@ public final class RetryPolicy {
   /** Records that the call succeeded. */
   public void recordCommit() {
     if (budget != null) {
-      budget.recordCommit(settings.label);
+      budget.recordCommit(settings.label, affectedByOutage && !hasLeftCredit);
     }
   }
 
@@ -219,7 +220,7 @@ public final class RetryPolicy {
     boolean isOutage = failure.code() != ErrorCode.OVERLOADED;
     int retryIndex = refusalCount++;
     if (budget != null && isOutage && !affectedByOutage) {
-      budget.recordOutage(settings.label, nowMicros);
+      hasLeftCredit = budget.recordOutage(settings.label, nowMicros);
     }
     affectedByOutage |= isOutage;
     if (budget != null && !affectedByOutage && retryIndex >= MAX_OVERLOAD_RETRIES) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.Reply;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,22 @@ class RetryPolicyTest {
     assertThat(countOverloadRetries("a", 400)).isEqualTo(400);
     nowMicros += 60_000_000;
     assertThat(countOverloadRetries("a", 1_000)).isEqualTo(200);
+  }
+
+  @Test
+  void callsOfALongOutageLeaveTheirCreditsWhenTheyCommit() {
+    List<RetryPolicy> calls = new ArrayList<>();
+    for (int i = 0; i < 400; i++) {
+      nowMicros += 100_000;
+      calls.add(startCall("a", 0));
+      failAttempts(calls.get(i), ErrorCode.UNAVAILABLE, 1);
+    }
+    assertThat(countOverloadRetries("a", 1_000)).isEqualTo(200);
+
+    calls.subList(200, 400).forEach(RetryPolicy::recordCommit);
+
+    // Ten commits also earn one token.
+    assertThat(countOverloadRetries("a", 1_000)).isBetween(219L, 220L);
   }
 
   @Test
