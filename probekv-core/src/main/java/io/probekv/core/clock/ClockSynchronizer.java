@@ -75,6 +75,9 @@ final class ClockSynchronizer {
    */
   private int interruptionCount;
 
+  /** Whether the server has last lost the time through a jump of its wall clock. */
+  private boolean hasWallClockJumped;
+
   private long lastPollMs;
   private int exchangeCount;
 
@@ -188,6 +191,7 @@ final class ClockSynchronizer {
 
   private void loseTime(State newState) {
     state = newState;
+    hasWallClockJumped = newState == State.UNCONFIRMED;
     interruptionCount++;
     requiresAllShards = true;
     wallClockPeerId = 0;
@@ -258,9 +262,14 @@ final class ClockSynchronizer {
         || loop.getMonotonicMicros() - startMonotonicMicros >= MAX_UNSAVED_MICROS;
   }
 
-  /** The loop's wall clock is cached for a turn, and a server's first turns are long. */
+  /**
+   * Returns this server's vote on the time of a cold start. After a jump that is its own time,
+   * since a time that is too high would stay. The loop's clocks are cached for a turn, and a
+   * server's first turns are long.
+   */
   private long readWallClockMicros() {
-    return loop.getWallClockMicros() + loop.measureTurnMicros();
+    return (hasWallClockJumped ? getTimeMicros() : loop.getWallClockMicros())
+        + loop.measureTurnMicros();
   }
 
   private long getTimeMicros() {

@@ -190,6 +190,25 @@ final class StaleTimeTest extends TwoShardFixture {
   }
 
   @Test
+  void stepOfAllWallClocksMovesNoTimestampIfAMinorityRestarts() {
+    long earlierTimestamp = readSnapshotTimestamp(survivor, secondKey);
+    cluster.getServers().forEach(server -> network.isolateServer(server.getId()));
+    cluster.getServers().forEach(server -> server.setClockSkewMs(HOUR_MS));
+    killServers(List.of(cluster.getServer(1)));
+    cluster.getServer(1).start();
+    simulator.runForMs(3000);
+    Runnable connectOthers =
+        network.addFilter(envelope -> envelope.from() == 1 || envelope.to() == 1);
+    network.healPartitions();
+    simulator.runForMs(3000);
+    connectOthers.run();
+    simulator.runForMs(3000);
+
+    assertThat(readSnapshotTimestamp(survivor, secondKey) - earlierTimestamp)
+        .isBetween(1L, 15_000_000L);
+  }
+
+  @Test
   void serverThatCouldNotSendInAColdStartStopsNoShardAtItsReturn() {
     int muteId = 3;
     killServers(cluster.getServers());
