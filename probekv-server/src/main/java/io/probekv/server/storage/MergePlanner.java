@@ -97,8 +97,10 @@ record MergePlanner(List<SortedRun> runs, int maxLevel, long freeDiskBytes, long
         largestBytes = Math.max(largestBytes, sizes[start]);
         if (totalBytes >= growthFactor * largestBytes) {
           RunMerge merge = createMerge(start, end, levelLimit, RunMerge.ALL_KEYS);
-          // A merge within level 0 has one step, and writes one file.
-          if (merge.outputLevel > 0
+          // Without a free level, the files of level 0 cannot be divided and must fit in one step.
+          if (merge.getTopLevel() > 0
+              || merge.outputLevel > 1
+              || (merge.outputLevel == 1 && findOutputLevel(0) > 0)
               || SortedRun.sumSizes(runs.subList(start, end)) <= computeStepBytes()) {
             return merge;
           }
