@@ -16,7 +16,7 @@ from typing import Any, Self
 from checks.harness import pages
 from checks.harness.java import create_environment
 from checks.harness.local_cluster import RECORDED_COMMAND_COUNT, parse_status
-from checks.harness.resp import Connection, RespError
+from checks.harness.resp import Connection, RespError, connect_when_listening
 from checks.harness.script import (
     MIB,
     SetupError,
@@ -142,6 +142,10 @@ class Server:
     def connect(self, timeout_seconds: float | None = None) -> Connection:
         timeout_seconds = timeout_seconds or self.cluster.reply_timeout_seconds
         return Connection(self.port + 1, timeout_seconds, returns_bytes=self.cluster.returns_bytes)
+
+    def connect_when_listening(self) -> Connection:
+        connect_when_listening(self.port + 1).close()
+        return self.connect()
 
     def fetch_page(self, path: str, timeout_seconds: float = 3) -> tuple[int, str]:
         """Returns the HTTP status and the body, or 0 and the error if the server does not answer."""
@@ -345,7 +349,7 @@ KEYS = [f"key:{index}" for index in range(200)]
 
 def write_keys(server: Server, value: str) -> None:
     command = ["MSET", *(part for key in KEYS for part in (key, value))]
-    require_setup(wait_until(lambda: server.connect().call(*command) == "OK", 30), "MSET failed for 30 s")
+    require_setup(wait_until(lambda: server.connect_when_listening().call(*command) == "OK", 30), "MSET failed")
 
 
 def has_keys(server: Server, value: str) -> bool:

@@ -23,6 +23,17 @@ So a server now commits one transaction on an in-memory cluster before its node 
 | One isolated node, on a busier machine | Not timed | Not timed | 204 to 426 and 440 to 759 ms, in four runs each |
 | **Three nodes and one commit** | 0.8 to 0.9 s | 22 and 73 ms | 86 and 306 ms; 187 and 440 ms |
 
-The turn still grows with the number of replicas, so `checks/bugs/resp/exec-timeout-at-starting-server.py` stays an expected failure.
+That turn still grows with the number of replicas (KB178). So a server that has a saved membership now binds its RESP port only after it. A refused connection
+proves that nothing was sent, and a client can fail over at once. A server without a membership has no replicas to open, and listens from the start, so that it can name `probekv init`.
 
-**Tests.** `StartingServerTest`.
+| `resp/exec-timeout-at-starting-server`, on a busy machine | The slowest reply of each run | When |
+|---|---|---|
+| The port is bound first | 315, 418 and 437 ms | In both timed runs, 418 ms in the start turn. The 437 ms came just after it. |
+| **The port is bound after the start turn** | 172, 245 and 462 ms | Each during the warm-up, which shares the one CPU with the loop and the compilers |
+
+Splitting the start turn was not tried: the loops' replicas share state, and start behind one barrier. The cost is that a restart reports a RESP port that is in use
+only after it has read its data, and that `/health` answers before the port does.
+
+A server without enough CPU time can still exceed the limit of 300 ms, so the script stays an expected failure. `history-replay` allows 750 ms more, and has few replicas.
+
+**Tests.** `StartingServerTest`, `checks/bugs/resp/restart-accepts-before-replicas-open.py`.

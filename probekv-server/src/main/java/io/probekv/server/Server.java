@@ -161,8 +161,11 @@ public final class Server {
         budget::admitToMainPort,
         channel ->
             HandshakeHandler.acceptChannel(channel, loops, loopSelector, settings.isStandalone()));
-    Listener.bindPort(
-        acceptorGroup, settings.getRespAddress(), budget::admitToRespPort, this::acceptRespChannel);
+    // No timeout fires while a loop opens its replicas, which takes longer the more it has.
+    boolean hasStoredReplicas = bootstrapper.hasSavedMembership();
+    if (!hasStoredReplicas) {
+      bindRespPort(budget);
+    }
     Listener.bindPort(
         httpGroup,
         settings.getHttpAddress(),
@@ -176,7 +179,7 @@ public final class Server {
         loops.size(),
         settings.tlsDirectory() == null ? "without" : "with");
 
-    if (!bootstrapper.hasSavedMembership()) {
+    if (!hasStoredReplicas) {
       // The cluster would gain a member that no other can connect to.
       network.authenticator().waitUntilUsable();
     }
@@ -203,6 +206,9 @@ public final class Server {
     startNodes(assignment, openedStorage, clockFile);
     storage = openedStorage;
     inspector = new Inspector(loops, List.of(nodes), openedStorage);
+    if (hasStoredReplicas) {
+      bindRespPort(budget);
+    }
     monitor.checkMembership(assignment.map(), assignment.serverId());
     monitor.markRunning(inspector);
     LOG.info(
@@ -357,6 +363,11 @@ public final class Server {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private void bindRespPort(ConnectionBudget budget) throws IOException {
+    Listener.bindPort(
+        acceptorGroup, settings.getRespAddress(), budget::admitToRespPort, this::acceptRespChannel);
   }
 
   private void acceptRespChannel(Channel channel) {
