@@ -23,11 +23,13 @@ final class ProbeKvExtensionTest {
     this.client = client;
   }
 
-  /** The fourth test gets a store that was started after the first test. */
-  @RepeatedTest(4)
+  /** The last stores start after the first was deleted, and reuse ports. */
+  @RepeatedTest(5)
   void eachTestHasItsOwnEmptyStore(TestStore store) throws IOException {
     assertThat(EARLIER_STORES).noneMatch(earlier -> earlier.getCluster().isRunning(1));
     EARLIER_STORES.add(store);
+    assertThat(EARLIER_STORES.stream().map(TestStore::getRespAddress).distinct())
+        .hasSizeLessThan(5);
     assertThat(store.getClient()).isSameAs(client);
     assertThat(client.getOutcome("payment")).isNull();
 

@@ -240,14 +240,15 @@ final class RestoreProcessTest {
     runCommand("restore", "--cancel").assertExitCode(0);
   }
 
-  @Test
-  void supersededRunWritesNothingAfterItsSuccessorHasSucceeded() {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "account:"})
+  void supersededRunWritesNothingAfterItsSuccessorHasSucceeded(String prefix) {
     assertThatThrownBy(
             () ->
                 runPausedRestore(
-                    "",
+                    prefix,
                     () -> {
-                      runRestore("--resume").assertExitCode(0);
+                      runRestore("--resume", "--prefix", prefix).assertExitCode(0);
                       client.write(List.of(new Write.Delete(LAST_KEY)));
                     }))
         .hasMessageContaining("another run has resumed or ended");
