@@ -47,4 +47,4 @@ async def run_case(cluster):
                                f"the slowest took {max(seconds for _, seconds in results):.2f} s: {failures[:1]}")
 
 
-run_async_script(run_case, "--servers", 3, "--shards", 6)
+run_async_script(run_case, "--servers", 3, "--shards", 6, "--server-option", "no-balancing=true")

@@ -11,7 +11,7 @@ from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_case():
-    with ProcessCluster("abc", 12) as cluster:
+    with ProcessCluster("abc", 12, "--no-balancing") as cluster:
         write_keys(cluster[1], "1")
         connection = cluster[1].connect()
         tokens_by_key = {key: connection.call("TXN.BEGIN", "GETFORUPDATE", key)[0] for key in KEYS[:60]}

@@ -41,7 +41,10 @@ def repeat_payment(cluster, client, form):
 
 
 def check_promise():
-    with ProcessCluster("abc", 1) as cluster, JavaProgram("PaymentCopies.java", cluster.format_addresses()) as client:
+    with (
+        ProcessCluster("abc", 1, "--no-balancing") as cluster,
+        JavaProgram("PaymentCopies.java", cluster.format_addresses()) as client,
+    ):
         client.read_until("connected")
         results = {form: repeat_payment(cluster, client, form) for form in ("execute", "run")}
         return any(count != "1" for _, count in results.values()), f"replies and applied counts: {results}"

@@ -22,7 +22,7 @@ def find_key(prefix, shards, leader_id):
 
 
 def check_promise():
-    with LocalCluster("--shards", 3) as cluster:
+    with LocalCluster("--shards", 3, "--server-option", "no-balancing=true") as cluster:
         shards = cluster.spread_leaders()
         pid, paused, other = cluster.servers[0]["pid"], Connection(cluster.ports[0]), Connection(cluster.ports[1])
         busy = Connection(cluster.ports[0])

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.storage.KeyRange;
 import io.probekv.core.storage.StoreKeys;
+import io.probekv.core.storage.StoreWriter;
 import io.probekv.protocol.Key;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -65,23 +66,31 @@ class KeyFilterTest {
   @Timeout(120)
   void storeForgetsDeletedKeysAndKeepsTheOthers(@TempDir Path directory) throws Exception {
     try (StorageFixture fixture = new StorageFixture(directory.resolve("data"), directory)) {
-      // Each batch replaces the previous one's keys, apart from the first 100, as expiry would.
-      for (int first = 0;
-          first == 0 || countPassingSlotKeys(fixture, 100, 1100) > 10;
-          first += KEY_COUNT) {
-        int firstIndex = first;
+      fixture.writeBatch(writer -> putSlotKeys(writer, 0, 100));
+      // Each batch replaces the previous one's keys, as expiry would. The keys descend, because the
+      // rebuild's scan would never end behind a faster writer of ascending keys.
+      int maxIndex = Integer.MAX_VALUE;
+      for (int end = maxIndex;
+          end == maxIndex || countPassingSlotKeys(fixture, maxIndex - 1000, maxIndex) > 10;
+          end -= KEY_COUNT) {
+        int endIndex = end;
         fixture.writeBatch(
             writer -> {
               writer.deleteRange(
-                  new KeyRange(createSlotKey(100), createSlotKey(Math.max(101, firstIndex))));
-              for (int index = firstIndex; index < firstIndex + KEY_COUNT; index++) {
-                writer.put(createSlotKey(index), new byte[1]);
-              }
+                  new KeyRange(
+                      createSlotKey(Math.min(endIndex, maxIndex - 1)), createSlotKey(maxIndex)));
+              putSlotKeys(writer, endIndex - KEY_COUNT, endIndex);
             });
         assertThat(countPassingSlotKeys(fixture, 0, 100)).isEqualTo(100);
-        assertThat(countPassingSlotKeys(fixture, first, first + KEY_COUNT)).isEqualTo(KEY_COUNT);
+        assertThat(countPassingSlotKeys(fixture, end - KEY_COUNT, end)).isEqualTo(KEY_COUNT);
       }
       assertThat(countPassingSlotKeys(fixture, 0, 100)).isEqualTo(100);
+    }
+  }
+
+  private static void putSlotKeys(StoreWriter writer, int firstIndex, int endIndex) {
+    for (int index = firstIndex; index < endIndex; index++) {
+      writer.put(createSlotKey(index), new byte[1]);
     }
   }
 
