@@ -11,4 +11,6 @@
 ## The rest of KB198 is open
 
 - *A decline names a later add.* Adds to one key travel as one sum, and only the counter's value tells which failed first. Omitting the index would also drop it where it is right today. The shard's decline must carry the value.
+  A second look found no way without that: a striped counter declines without knowing its value, and sending the adds unmerged changes what a shard locks and decides.
+  `OpenRespBugsTest.declineNamesALaterAddToTheSameKey` shows it.
 - *Idle shards expire late.* A cutoff cannot be logged for a past timestamp, so the leader must wake before the expiry. Keeping every shard with a due key active would hold thousands awake until their sweeps.

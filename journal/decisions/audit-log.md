@@ -14,4 +14,6 @@ comparison. With it, a payment pays a few type tests and a comparison of its lab
 | Backups and restores, which are clients | A request that announces one could be omitted by any other program. | Their label names the event. Any scan without a hash tag is logged whatever its label, so an export cannot avoid the log that way. |
 | Secrets in requests | `toString` of a future request may hold a storage credential. | Only listed types show their components, also in the server's own log. |
 
+Since 1.3.0 the first two choices hold only for logins, denials and activities. Administration is [logged or refused](../bugs/audit-log-incomplete.md).
+
 The old rule hid a user name only if it was exactly a password. A password with one character missing was logged, so any unknown name with 16 hexadecimal digits is now hidden.

@@ -69,6 +69,6 @@ record ServerAccess(BackupService.Settings settings, HeapBudget heap) {
     LOG.debug("A backup's task has ended", error);
     String message =
         Printable.escapeText(Objects.requireNonNullElse(error.getMessage(), error.toString()));
-    return message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH));
+    return Printable.truncateText(message, MAX_MESSAGE_LENGTH);
   }
 }

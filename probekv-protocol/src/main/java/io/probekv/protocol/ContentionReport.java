@@ -67,6 +67,20 @@ public record ContentionReport(
         mergeBlockers(later.blockers));
   }
 
+  /** Returns this report with all of its blockers as one, which has {@code label}. */
+  public ContentionReport mergeBlockersAs(String label) {
+    List<Blocker> merged =
+        blockers.stream()
+            .map(
+                next ->
+                    new Blocker(label, next.waitMs, next.maxAgeMs, next.oldestTxnId, next.lastAtMs))
+            .reduce(Blocker::mergeWith)
+            .stream()
+            .toList();
+    return new ContentionReport(
+        key, waitMs, maxWaitMs, maxWaitAtMs, maxWaiterCount, firstAtMs, lastAtMs, merged);
+  }
+
   /** Keeps the first of {@code laterBlockers}, which could otherwise never grow past the others. */
   private List<Blocker> mergeBlockers(List<Blocker> laterBlockers) {
     if (laterBlockers.isEmpty()) {

@@ -24,6 +24,17 @@ public final class Printable {
     return escaped.toString();
   }
 
+  /**
+   * Returns at most {@code maxLength} chars of {@code text}, without splitting a surrogate pair.
+   */
+  public static String truncateText(String text, int maxLength) {
+    if (text.length() <= maxLength) {
+      return text;
+    }
+    boolean splitsPair = maxLength > 0 && Character.isHighSurrogate(text.charAt(maxLength - 1));
+    return text.substring(0, splitsPair ? maxLength - 1 : maxLength);
+  }
+
   private static boolean isPrintableAscii(String text) {
     for (int i = 0; i < text.length(); i++) {
       if (text.charAt(i) < ' ' || text.charAt(i) > '~') {

@@ -202,7 +202,9 @@ final class Inspector {
     for (Shard shard : node.getShardHost().getShards()) {
       LockTable<?> locks = shard.getLockTable();
       if (locks != null) {
-        reports.addAll(LockInspector.listLocks(locks, shard.getId(), loop.getMonotonicMs(), limit));
+        reports.addAll(
+            LockInspector.listLocks(
+                locks, shard.getId(), loop.getMonotonicMs(), key -> true, limit));
       }
     }
     return reports;

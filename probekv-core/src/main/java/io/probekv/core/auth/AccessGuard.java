@@ -61,14 +61,21 @@ public final class AccessGuard {
     return index < 0 ? principal : principal.substring(0, index);
   }
 
-  /** Returns null if the connection may send {@code request}, and otherwise the error message. */
-  public @Nullable String checkRequest(Request request) {
+  /** Like {@link #checkRequest} without an event, for a request that is split after a denial. */
+  public @Nullable String findDenial(Request request) {
     String denial = grant.role().checkRequest(request);
     denial = denial == null && keyChecks != null ? keyChecks.checkRequest(request) : denial;
-    denial =
-        denial == null && sharedStateChecks != null
-            ? sharedStateChecks.checkRequest(request)
-            : denial;
+    return denial == null && sharedStateChecks != null
+        ? sharedStateChecks.checkRequest(request)
+        : denial;
+  }
+
+  /** Returns null if the connection may send {@code request}, and otherwise the error message. */
+  public @Nullable String checkRequest(Request request) {
+    String denial = findDenial(request);
+    if (denial == null && auditLog.isFull() && AuditEvents.isAdministration(request)) {
+      denial = "this server refuses administration until it can write its audit log";
+    }
     if (denial != null) {
       recordDenial(denial);
     } else if (!auditLog.equals(AuditLog.NONE)) {
@@ -111,8 +118,9 @@ public final class AccessGuard {
     String detail = AuditEvents.describeRequest(request);
     recordEvent(name, AuditLog.Result.REQUESTED, detail);
     return reply -> {
-      if (reply instanceof Reply.Failure failure) {
-        recordEvent(name, AuditLog.Result.FAILURE, failure.code() + " for " + detail);
+      String failure = AuditEvents.findFailure(request, reply);
+      if (failure != null) {
+        recordEvent(name, AuditLog.Result.FAILURE, failure + " for " + detail);
       } else {
         recordEvent(name, AuditLog.Result.SUCCESS, detail);
       }
@@ -123,6 +131,10 @@ public final class AccessGuard {
   /** {@code detail} must contain no secret and no stored value. */
   public void recordEvent(String name, AuditLog.Result result, String detail) {
     auditLog.recordEvent(new AuditLog.Event(grant.user(), address, name, result, detail));
+  }
+
+  public ReportFilter createReportFilter() {
+    return new ReportFilter(grant.user(), grant.keys());
   }
 
   /** Returns the filter of one session's replies, or null if the user may see every key. */

@@ -1,13 +1,18 @@
 package io.probekv.core.auth;
 
+import io.probekv.protocol.client.ClusterReply;
 import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectRequest;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
 import io.probekv.protocol.control.ShardRequest;
+import io.probekv.protocol.control.ShardResult;
 import io.probekv.protocol.control.StandbyRequest;
 import io.probekv.protocol.control.WriteMode;
+import io.probekv.protocol.feed.FeedReply;
 import io.probekv.protocol.feed.FeedRequest;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +81,41 @@ public final class AuditEvents {
             || request instanceof ClusterRequest.ToShard
             || request instanceof ClusterRequest.Feed;
     return isPublic ? request.toString() : request.getClass().getSimpleName();
+  }
+
+  /** Returns why the administrative {@code request} did not have its full effect, or null. */
+  static @Nullable String findFailure(Request request, Reply reply) {
+    if (reply instanceof Reply.Failure failure) {
+      return failure.code().toString();
+    }
+    if (reply instanceof InspectReply.Killed killed) {
+      return killed.result() == InspectReply.Killed.Result.KILLED ? null : killed.result().name();
+    }
+    if (reply instanceof ClusterReply.Feed feed) {
+      return feed.reply() instanceof FeedReply.Redirect ? "NOT_LEADER" : null;
+    }
+    if (reply instanceof ClusterReply.Resumed resumed) {
+      return resumed.refusedGroupIds().isEmpty()
+          ? null
+          : "REFUSED by " + resumed.refusedGroupIds().size() + " replicas";
+    }
+    if (request instanceof ClusterRequest.Initialize initialize
+        && reply instanceof ClusterReply.Assigned assigned) {
+      return assigned.plan().equals(initialize.plan()) ? null : "ALREADY_INITIALIZED";
+    }
+    if (request instanceof ClusterRequest.ToShard toShard
+        && reply instanceof ClusterReply.FromShard fromShard) {
+      return hasApplied(toShard.request(), fromShard.result()) ? null : "NOT_APPLIED";
+    }
+    return null;
+  }
+
+  private static boolean hasApplied(ShardRequest request, ShardResult result) {
+    if (request instanceof StandbyRequest standbyRequest) {
+      return result.standby() != null && result.standby().id() == standbyRequest.standbyId();
+    }
+    return !(request instanceof ShardRequest.SetWriteMode setting)
+        || setting.mode().equals(result.mode());
   }
 
   /** Returns the job to which {@code request} belongs, or null. A client chooses its labels. */

@@ -26,4 +26,9 @@ public interface AuditLog {
   }
 
   void recordEvent(Event event);
+
+  /** Returns whether so many events are unwritten that the server must refuse administration. */
+  default boolean isFull() {
+    return false;
+  }
 }

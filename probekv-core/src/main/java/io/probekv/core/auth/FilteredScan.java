@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A cursor contains a key, and where a page ends shows which keys exist. So the page is
  * assembled from unfiltered ones until it has enough keys of the user, or the scan ends. Failing
- * that, it ends between two slots, after a random amount of work.
+ * that, it ends between two slots, after a random amount of work. If the client never gets the
+ * cursor, it ends anywhere once {@code isPastDeadline}.
  */
 final class FilteredScan {
   private static final int MAX_PAGE_BYTES = 1 << 20;
@@ -29,6 +31,7 @@ final class FilteredScan {
 
   private final UserKeyFilter keys;
   private final RandomGenerator random;
+  private final BooleanSupplier isPastDeadline;
   private final TxnRequest.Scan scan;
   private final TxnRequest.@Nullable LongScan longScan;
   private final List<ScanEntry> entries = new ArrayList<>();
@@ -39,7 +42,9 @@ final class FilteredScan {
       UserKeyFilter keys,
       TxnRequest.Scan scan,
       TxnRequest.@Nullable LongScan longScan,
-      RandomGenerator random) {
+      RandomGenerator random,
+      BooleanSupplier isPastDeadline) {
+    this.isPastDeadline = isPastDeadline;
     this.keys = keys;
     this.random = random;
     remainingContinuationCount = random.nextInt(MIN_CONTINUATION_COUNT, 4 * MIN_CONTINUATION_COUNT);
@@ -60,6 +65,9 @@ final class FilteredScan {
     }
     if (page.nextCursor() == null) {
       return createPage(page, null);
+    }
+    if (isPastDeadline.getAsBoolean()) {
+      return createPage(page, page.nextCursor());
     }
     int nextSlot = SlotCursor.getSlot(page.nextCursor());
     if (remainingContinuationCount-- > 0 || nextSlot == scan.getFirstSlot()) {

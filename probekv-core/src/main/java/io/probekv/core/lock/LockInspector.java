@@ -1,8 +1,10 @@
 package io.probekv.core.lock;
 
+import io.probekv.protocol.Key;
 import io.probekv.protocol.LockMode;
 import io.probekv.protocol.LockReport;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Describes a lock table for operators. */
 public final class LockInspector {
@@ -11,11 +13,14 @@ public final class LockInspector {
   private LockInspector() {}
 
   /**
-   * Returns at most {@code limit} locks, those with the most waiters first. {@code nowMs} is
-   * monotonic.
+   * Returns at most {@code limit} locks whose key {@code isSelected}, those with the most waiters
+   * first. {@code nowMs} is monotonic.
    */
-  public static List<LockReport> listLocks(LockTable<?> table, int shardId, long nowMs, int limit) {
-    return table.listLocks(limit).stream().map(lock -> describeLock(lock, shardId, nowMs)).toList();
+  public static List<LockReport> listLocks(
+      LockTable<?> table, int shardId, long nowMs, Predicate<Key> isSelected, int limit) {
+    return table.listLocks(isSelected, limit).stream()
+        .map(lock -> describeLock(lock, shardId, nowMs))
+        .toList();
   }
 
   private static LockReport describeLock(Lock lock, int shardId, long nowMs) {

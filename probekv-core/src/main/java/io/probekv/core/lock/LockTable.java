@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -277,16 +278,19 @@ public final class LockTable<O extends LockOwner> {
 
   /** Returns every lock. */
   public List<Lock> getLocks() {
-    return listLocks(Integer.MAX_VALUE);
+    return listLocks(key -> true, Integer.MAX_VALUE);
   }
 
   /** Returns up to {@code limit} locks, those with the most waiters first. */
-  List<Lock> listLocks(int limit) {
+  List<Lock> listLocks(Predicate<Key> isSelected, int limit) {
     Stream<Lock> contended =
         scheduler.contendedLocks.stream()
             .sorted(Comparator.comparingInt(Lock::getWaiterCount).reversed());
     Stream<Lock> uncontended = locks.streamLocks().filter(lock -> lock.queue == null);
-    return Stream.concat(contended, uncontended).limit(limit).toList();
+    return Stream.concat(contended, uncontended)
+        .filter(lock -> isSelected.test(lock.key))
+        .limit(limit)
+        .toList();
   }
 
   /**

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +102,12 @@ public final class Coordinator {
   }
 
   public List<TransactionReport> listOldestTransactions(int limit) {
-    return table.listOldestTransactions(limit);
+    return listOldestTransactions(report -> true, limit);
+  }
+
+  public List<TransactionReport> listOldestTransactions(
+      Predicate<TransactionReport> isSelected, int limit) {
+    return table.listOldestTransactions(isSelected, limit);
   }
 
   public List<SlowAttempt> listSlowAttempts() {

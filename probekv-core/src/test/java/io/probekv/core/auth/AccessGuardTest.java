@@ -11,6 +11,7 @@ import io.probekv.protocol.LockReport;
 import io.probekv.protocol.LockWaitReport;
 import io.probekv.protocol.ReadScope;
 import io.probekv.protocol.ScanEntry;
+import io.probekv.protocol.SlotCursor;
 import io.probekv.protocol.SlowAttempt;
 import io.probekv.protocol.TransactionReport;
 import io.probekv.protocol.TxnId;
@@ -34,7 +35,9 @@ import io.probekv.protocol.feed.FeedRequest;
 import io.probekv.protocol.feed.FeedStatus;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -154,6 +157,50 @@ class AccessGuardTest {
 
   private static AccessGuard createGuard(Role role, KeyPatterns keys) {
     return new AccessGuard(new Grant("user", role, "", keys, false), "", AuditLog.NONE);
+  }
+
+  @Test
+  void reportsOfOwnKeysOmitOtherUsersLabels() {
+    List<LockReport.Entry> entries =
+        List.of(new LockReport.Entry(TXN_ID, "secret", LockMode.ADD, 0));
+    var blocker = new ContentionReport.Blocker("secret", 1, 1, TXN_ID, 1);
+    var member = new DeadlockCycle.Member(TXN_ID, "secret", OWN, LockMode.SHARED, LockMode.ADD, 1);
+
+    assertThat(
+            List.of(
+                new InspectReply.Locks(List.of(new LockReport(1, OWN, 1, 1, entries, entries))),
+                new InspectReply.Contention(
+                    List.of(new ContentionReport(OWN, 1, 1, 1, 1, 1, 1, List.of(blocker)))),
+                new InspectReply.Transactions(
+                    List.of(
+                        new TransactionReport(
+                            TXN_ID, 1, "cards", "", "secret", false, 1, List.of(OWN)))),
+                new InspectReply.LockWaits(
+                    List.of(new LockWaitReport(TXN_ID, 1, false, OWN, 1, 1, TXN_ID, "secret"))),
+                new InspectReply.Deadlocks(
+                    List.of(new DeadlockReport(1, 1, new DeadlockCycle(List.of(member, member)))))))
+        .allSatisfy(
+            report ->
+                assertThat(filter.filterReply(1, report).toString())
+                    .contains("own")
+                    .doesNotContain("secret"));
+  }
+
+  @Test
+  void pageEndsWithinItsFirstSlotOnlyPastItsDeadline() {
+    Key hidden = Key.of("{a}secret");
+    byte[] cursor = SlotCursor.ofPosition(hidden.getSlot(), hidden.getBytes());
+    Reply page = new TxnReply.Page(List.of(new ScanEntry(hidden, new byte[0], 0)), cursor, 1);
+    AtomicBoolean isPastDeadline = new AtomicBoolean();
+    filter.recordRequest(
+        1, new TxnRequest.Scan(1, null, Key.of("{a}"), new byte[0], 10), isPastDeadline::get);
+
+    assertThat(IntStream.range(0, 100).mapToObj(index -> filter.filterReply(1, page)))
+        .containsOnlyNulls();
+    isPastDeadline.set(true);
+    var lastPage = (TxnReply.Page) filter.filterReply(1, page);
+    assertThat(lastPage.entries()).isEmpty();
+    assertThat(lastPage.nextCursor()).isEqualTo(cursor);
   }
 
   @Test

@@ -43,6 +43,15 @@ public interface CoordinatorAccess {
   /** Leaves its duration to the command that it is a part of. */
   void omitDuration();
 
+  /** Audits no denial, because its commands then run again separately. */
+  default void omitDenialEvent() {}
+
+  /**
+   * Lets the page of a user with key patterns end at another user's key from the monotonic time
+   * {@code deadlineMs} on. The client must never receive that page's cursor.
+   */
+  default void setPageDeadline(long deadlineMs) {}
+
   /** Makes its reads, whose keys must be distinct, return only the start of each value. */
   void truncateValues();
 

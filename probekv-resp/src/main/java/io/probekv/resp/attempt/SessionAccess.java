@@ -57,6 +57,8 @@ public final class SessionAccess implements CoordinatorAccess {
   private final @Nullable ClientSession session;
   private final @Nullable ReplyFilter replyFilter;
   private @Nullable Consumer<Reply> pendingCallback;
+  private boolean omitsDenialEvent;
+  private long pageDeadlineMs = Long.MAX_VALUE;
 
   private SessionAccess(Loop loop, @Nullable Coordinator coordinator, ClientIdentity client) {
     this.loop = loop;
@@ -82,9 +84,13 @@ public final class SessionAccess implements CoordinatorAccess {
   @Override
   public void sendRequest(TxnRequest request, Consumer<Reply> callback) {
     pendingCallback = callback;
-    String denial = client.guard().checkRequest(request);
+    String denial =
+        omitsDenialEvent
+            ? client.guard().findDenial(request)
+            : client.guard().checkRequest(request);
     if (replyFilter != null) {
-      replyFilter.recordRequest(AWAITED_REQUEST_ID, request);
+      replyFilter.recordRequest(
+          AWAITED_REQUEST_ID, request, () -> loop.getMonotonicMs() >= pageDeadlineMs);
     }
     if (denial != null) {
       // Any other failure has ended the attempt too.
@@ -95,6 +101,16 @@ public final class SessionAccess implements CoordinatorAccess {
     } else {
       session.handleRequest(AWAITED_REQUEST_ID, request);
     }
+  }
+
+  @Override
+  public void omitDenialEvent() {
+    omitsDenialEvent = true;
+  }
+
+  @Override
+  public void setPageDeadline(long deadlineMs) {
+    pageDeadlineMs = deadlineMs;
   }
 
   @Override

@@ -24,6 +24,9 @@ final class AutocommitAttempt {
   /** 0 for the server's default. */
   final int lockTimeoutMs;
 
+  /** Whether its commands are independent, and run again separately after a failure. */
+  boolean isBatch;
+
   final Consumer<List<RespValue>> onSuccess;
   final Consumer<Reply.Failure> onFailure;
 

@@ -136,6 +136,7 @@ public final class AutocommitExecutor {
         call -> {
           int timeoutMs = call.getPolicy().getRemainingMs(context.loop.getMonotonicMicros());
           CoordinatorAccess attempt = context.createCommandAttempt(client);
+          attempt.setPageDeadline(context.loop.getMonotonicMs() + timeoutMs / 2);
           attempt.sendRequest(
               scan.createRequest(
                   new TxnOptions(true, 0, 0, client.name(), false, false, timeoutMs)),

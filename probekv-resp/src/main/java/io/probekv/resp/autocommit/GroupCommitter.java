@@ -73,6 +73,7 @@ public final class GroupCommitter {
 
   /** Runs a pipelined batch, which may receive the abort that another batch's key caused. */
   void submitBatch(AutocommitAttempt attempt) {
+    attempt.isBatch = true;
     submitAttempt(batchGroups, attempt, this::selectBatchPredecessor);
   }
 
@@ -96,9 +97,13 @@ public final class GroupCommitter {
       commands.addAll(member.commands);
       timeoutMs = Math.min(timeoutMs, member.policy.getRemainingMs(loop.getMonotonicMicros()));
     }
+    CoordinatorAccess access = attempts.apply(first.client);
+    if (members.size() > 1 || first.isBatch) {
+      access.omitDenialEvent();
+    }
     PlainTransaction transaction =
         new PlainTransaction(
-            attempts.apply(first.client),
+            access,
             loop.getMemory(),
             commands,
             replies -> {

@@ -351,7 +351,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         "User {} at {} requests {}",
         Printable.escapeText(guard.getGrant().user()),
         channel.remoteAddress(),
-        Printable.escapeText(text.substring(0, Math.min(text.length(), MAX_LOGGED_LENGTH))));
+        Printable.escapeText(Printable.truncateText(text, MAX_LOGGED_LENGTH)));
     return guard.recordAdministration(request, onReply);
   }
 

@@ -8,11 +8,13 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.probekv.core.auth.AuditEvents;
 import io.probekv.core.auth.AuditLog;
+import io.probekv.protocol.Printable;
 import io.probekv.server.loop.FatalErrors;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -45,14 +47,23 @@ import org.slf4j.LoggerFactory;
 public final class AuditFile implements AuditLog {
   static final int MAX_EVENTS_PER_SECOND = 200;
 
+  /** The queue takes {@link #isFloodable} events up to this size. */
+  static final int MAX_FLOODABLE_EVENTS = 16_384;
+
+  /** Beyond it, administration is refused. The rest is for the results of accepted requests. */
+  static final int FULL_EVENT_COUNT = 24_576;
+
   private static final Logger LOG = LoggerFactory.getLogger(AuditFile.class);
   private static final JsonFactory JSON = new JsonFactory();
   private static final long WRITE_INTERVAL_MS = 100;
   private static final long STOP_TIMEOUT_MS = 2000;
   private static final long ACTIVITY_INTERVAL_MS = 60_000;
-  private static final int MAX_QUEUED_EVENTS = 16_384;
+  private static final int MAX_QUEUED_EVENTS = 32_768;
   private static final int MAX_TRACKED_SOURCES = 4096;
   private static final int MAX_TEXT_LENGTH = 300;
+
+  private static final String LINE_PREFIX = "{\"time\":";
+  private static final int MAX_LINE_BYTES = 8192;
 
   private record Entry(long unixMs, Event event) {}
 
@@ -76,6 +87,7 @@ public final class AuditFile implements AuditLog {
   private FileChannel channel;
   private @Nullable Object fileKey;
   private ByteBuffer unwritten = ByteBuffer.allocate(0);
+  private boolean mayEndWithinLine = true;
   private volatile boolean isFailing;
 
   /** Opens {@code path}, and writes nothing until {@link #start}. */
@@ -96,7 +108,7 @@ public final class AuditFile implements AuditLog {
   }
 
   public void start() {
-    enqueueEvent(new Event("", "", "server_start", Result.SUCCESS, ""));
+    enqueueEvent(new Event("", "", "server_start", Result.SUCCESS, ""), MAX_QUEUED_EVENTS);
     scheduleTask(this::writeEvents, WRITE_INTERVAL_MS);
     scheduleTask(this::endSecond, 1000);
     scheduleTask(recentActivities::clear, ACTIVITY_INTERVAL_MS);
@@ -110,7 +122,7 @@ public final class AuditFile implements AuditLog {
 
   /** Writes the remaining events, unless the disk stalls. */
   public void stop() {
-    enqueueEvent(new Event("", "", "server_stop", Result.SUCCESS, ""));
+    enqueueEvent(new Event("", "", "server_stop", Result.SUCCESS, ""), MAX_QUEUED_EVENTS);
     executor.execute(this::endSecond);
     executor.execute(this::writeEvents);
     executor.shutdown();
@@ -122,7 +134,23 @@ public final class AuditFile implements AuditLog {
   }
 
   @Override
+  public boolean isFull() {
+    return queuedCount.get() >= FULL_EVENT_COUNT;
+  }
+
+  /** Returns whether a client without the role admin can cause any number of such events. */
+  private static boolean isFloodable(Event event) {
+    return event.isActivity()
+        || event.name().equals(AuditEvents.LOGIN)
+        || event.name().equals(AuditEvents.ACCESS_DENIED);
+  }
+
+  @Override
   public void recordEvent(Event event) {
+    if (!isFloodable(event)) {
+      enqueueEvent(event, MAX_QUEUED_EVENTS);
+      return;
+    }
     if (event.isActivity() && !isNewActivity(event)) {
       return;
     }
@@ -131,7 +159,7 @@ public final class AuditFile implements AuditLog {
       source = new Event("", "", event.name(), event.result(), "");
     }
     if (countsBySource.merge(source, 1, Integer::sum) <= MAX_EVENTS_PER_SECOND) {
-      enqueueEvent(event);
+      enqueueEvent(event, MAX_FLOODABLE_EVENTS);
     }
   }
 
@@ -150,8 +178,8 @@ public final class AuditFile implements AuditLog {
     return new Event(isAnonymous ? "" : event.user(), host, event.name(), event.result(), "");
   }
 
-  private void enqueueEvent(Event event) {
-    if (queuedCount.incrementAndGet() > MAX_QUEUED_EVENTS) {
+  private void enqueueEvent(Event event, int maxQueuedCount) {
+    if (queuedCount.incrementAndGet() > maxQueuedCount) {
       queuedCount.decrementAndGet();
       unreportedDropCount.incrementAndGet();
       dropCounter.increment();
@@ -160,16 +188,19 @@ public final class AuditFile implements AuditLog {
           new Entry(
               System.currentTimeMillis(),
               new Event(
-                  truncateText(event.user()),
+                  sanitizeText(event.user()),
                   event.address(),
                   event.name(),
                   event.result(),
-                  truncateText(event.detail()))));
+                  sanitizeText(event.detail()))));
     }
   }
 
-  private static String truncateText(String text) {
-    return text.length() <= MAX_TEXT_LENGTH ? text : text.substring(0, MAX_TEXT_LENGTH) + "...";
+  /** An unpaired surrogate, at which strict JSON parsers stop, becomes a question mark. */
+  private static String sanitizeText(String text) {
+    String truncated = Printable.truncateText(text, MAX_TEXT_LENGTH);
+    return new String(truncated.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8)
+        + (truncated.length() < text.length() ? "..." : "");
   }
 
   void endSecond() {
@@ -183,13 +214,14 @@ public final class AuditFile implements AuditLog {
                 source.address(),
                 source.name(),
                 source.result(),
-                excessCount + " further events in the last second"));
+                excessCount + " further events in the last second"),
+            MAX_FLOODABLE_EVENTS);
       }
     }
   }
 
   /**
-   * After a failure it continues at the same byte, and the queue takes the new events meanwhile.
+   * After a failure it repeats the interrupted line, and the queue takes the new events meanwhile.
    */
   void writeEvents() {
     try {
@@ -197,7 +229,11 @@ public final class AuditFile implements AuditLog {
         FileChannel rotated = channel;
         channel = openFile();
         rotated.close();
-        rewindToLineStart();
+        mayEndWithinLine = true;
+      }
+      if (mayEndWithinLine) {
+        removeIncompleteLine();
+        mayEndWithinLine = false;
       }
       writeBuffer();
       unwritten = encodeQueuedEvents();
@@ -208,6 +244,8 @@ public final class AuditFile implements AuditLog {
         LOG.warn("Cannot write the audit log {}: {}", path, e.toString());
       }
       isFailing = true;
+      mayEndWithinLine = true;
+      rewindToLineStart();
     }
   }
 
@@ -215,6 +253,34 @@ public final class AuditFile implements AuditLog {
     while (unwritten.position() > 0 && unwritten.get(unwritten.position() - 1) != '\n') {
       unwritten.position(unwritten.position() - 1);
     }
+  }
+
+  /** A crash or a failed write may have left one, which would make the next line unparseable. */
+  private void removeIncompleteLine() throws IOException {
+    if (!Files.isRegularFile(path) || !Files.isReadable(path)) {
+      return;
+    }
+    long size;
+    ByteBuffer tail = ByteBuffer.allocate(MAX_LINE_BYTES);
+    try (FileChannel reader = FileChannel.open(path)) {
+      size = reader.size();
+      reader.read(tail, Math.max(0, size - MAX_LINE_BYTES));
+    }
+    String text = new String(tail.array(), 0, tail.position(), StandardCharsets.ISO_8859_1);
+    String line = text.substring(text.lastIndexOf('\n') + 1);
+    if (line.isEmpty()) {
+      return;
+    }
+    if (line.startsWith(LINE_PREFIX) || LINE_PREFIX.startsWith(line)) {
+      try {
+        channel.truncate(size - line.length());
+        unreportedDropCount.addAndGet(unwritten.hasRemaining() ? 0 : 1);
+        return;
+      } catch (IOException e) {
+        LOG.debug("Cannot truncate the audit log {}, which may be append-only", path, e);
+      }
+    }
+    channel.write(ByteBuffer.wrap(new byte[] {'\n'}));
   }
 
   private void writeBuffer() throws IOException {

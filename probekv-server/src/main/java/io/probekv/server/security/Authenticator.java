@@ -312,9 +312,7 @@ public final class Authenticator implements PasswordVerifier {
         getUsers().findGrant(user) == null
             && (PASSWORD_PART.matcher(user).find() || getUsers().isPassword(user.strip()));
     String name =
-        mayBePassword
-            ? "(a password)"
-            : user.substring(0, Math.min(user.length(), MAX_LOGGED_NAME_LENGTH));
+        mayBePassword ? "(a password)" : Printable.truncateText(user, MAX_LOGGED_NAME_LENGTH);
     recordFailedLogin(name, address, reason);
     long second = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
     if (lastFailureSecond.getAndSet(second) != second) {

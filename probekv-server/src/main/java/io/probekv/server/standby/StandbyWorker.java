@@ -195,7 +195,7 @@ abstract class StandbyWorker {
   }
 
   static String truncateProblem(String text) {
-    return text.substring(0, Math.min(text.length(), MAX_PROBLEM_LENGTH));
+    return Printable.truncateText(text, MAX_PROBLEM_LENGTH);
   }
 
   /** Keeps a report current while a step waits. */

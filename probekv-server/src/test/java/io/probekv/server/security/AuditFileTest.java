@@ -11,8 +11,16 @@ import io.probekv.core.auth.Grant;
 import io.probekv.core.auth.KeyPatterns;
 import io.probekv.core.auth.Role;
 import io.probekv.protocol.Key;
+import io.probekv.protocol.TxnId;
+import io.probekv.protocol.client.ClusterReply;
+import io.probekv.protocol.client.ClusterRequest;
+import io.probekv.protocol.client.InspectReply;
+import io.probekv.protocol.client.InspectRequest;
+import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.Request;
 import io.probekv.protocol.client.TxnOptions;
 import io.probekv.protocol.client.TxnRequest;
+import io.probekv.protocol.feed.FeedRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,12 +48,70 @@ final class AuditFileTest {
     log.writeEvents();
     Path rotated = Files.move(path, directory.resolve("audit.log.1"));
     recordDenial("b\"o\nb\ud800");
-    assertThat(readField("user")).containsExactly("b\"o\nb\ud800");
+    assertThat(readField("user")).containsExactly("b\"o\nb?");
     assertThat(Files.readAllLines(rotated)).hasSize(1);
 
     Files.write(path, new byte[0]);
     recordDenial("cy");
     assertThat(readField("user")).containsExactly("cy");
+  }
+
+  @Test
+  void truncationSplitsNoSurrogatePair() throws IOException {
+    recordDenial("a".repeat(299) + "\ud83d\ude00");
+    recordDenial("a".repeat(298) + "\ud83d\ude00b");
+
+    assertThat(readField("user"))
+        .containsExactly("a".repeat(299) + "...", "a".repeat(298) + "\ud83d\ude00...");
+  }
+
+  @Test
+  void incompleteLineOfACrashIsRemovedAndCounted() throws IOException {
+    recordDenial("ann");
+    log.writeEvents();
+    String line = Files.readString(path);
+    for (int length : new int[] {1, 40}) {
+      Files.writeString(path, line + line.substring(0, length));
+      log = new AuditFile(path, new SimpleMeterRegistry());
+      recordDenial("bob");
+
+      assertThat(readField("event"))
+          .containsExactly("access_denied", "access_denied", "events_dropped");
+    }
+  }
+
+  @Test
+  void administrationIsLoggedOrRefused() throws IOException {
+    AccessGuard guard = new AccessGuard(new Grant("root", Role.ADMIN, ""), "h:1", log);
+    Request split = new ClusterRequest.Split(1);
+    IntStream.range(0, 20_000).forEach(index -> recordDenial("user" + index % 100));
+    int acceptedCount = 0;
+    while (acceptedCount < 20_000 && guard.checkRequest(split) == null) {
+      guard.recordAdministration(split, reply -> {}).accept(new Reply.Ok());
+      acceptedCount++;
+    }
+
+    assertThat(acceptedCount).isEqualTo(4096);
+    assertThat(guard.checkRequest(new TxnRequest.Rollback(1))).isNull();
+    assertThat(readField("event")).filteredOn("split"::equals).hasSize(2 * acceptedCount);
+    assertThat(guard.checkRequest(split)).isNull();
+  }
+
+  @Test
+  void requestWithoutItsEffectIsAFailure() throws IOException {
+    AccessGuard guard = new AccessGuard(new Grant("root", Role.ADMIN, ""), "h:1", log);
+    Request kill = new InspectRequest.Kill(new TxnId(1, 0, 1, 1));
+    for (InspectReply.Killed.Result result : InspectReply.Killed.Result.values()) {
+      guard.recordAdministration(kill, reply -> {}).accept(new InspectReply.Killed(result));
+    }
+    guard
+        .recordAdministration(
+            new ClusterRequest.Feed(0, new FeedRequest.SetRetention(0, true)), reply -> {})
+        .accept(ClusterReply.createRedirect(2));
+
+    assertThat(readField("result"))
+        .filteredOn(result -> !result.equals("requested"))
+        .containsExactly("success", "failure", "failure", "failure");
   }
 
   @Test

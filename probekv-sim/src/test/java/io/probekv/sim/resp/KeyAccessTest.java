@@ -2,13 +2,22 @@ package io.probekv.sim.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.auth.AuditLog;
 import io.probekv.core.auth.Grant;
 import io.probekv.core.auth.KeyPatterns;
+import io.probekv.core.auth.ReportFilter;
 import io.probekv.core.auth.Role;
+import io.probekv.core.lock.LockInspector;
+import io.probekv.core.shard.Shard;
+import io.probekv.protocol.Key;
+import io.probekv.protocol.LockReport;
+import io.probekv.protocol.TransactionReport;
 import io.probekv.protocol.Utf8;
+import io.probekv.sim.NetworkConditions;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -91,6 +100,68 @@ class KeyAccessTest {
   }
 
   @Test
+  void eachDeniedCommandIsAuditedOnce() {
+    List<AuditLog.Event> events = new ArrayList<>();
+    resp.auditLog = events::add;
+    String[] commands = {"SET own 1", "SET secret 1", "SET secret 2", "GET secret", "GET own"};
+    var replies =
+        Stream.of(connect(1, "own*"), connect(1, "own*"), connect(1, "own*"))
+            .flatMap(client -> client.sendPipeline(commands).stream())
+            .toList();
+
+    assertThat(replies)
+        .map(resp::awaitReply)
+        .filteredOn(reply -> reply.startsWith(DENIED))
+        .hasSize(9);
+    assertThat(events).filteredOn(event -> event.result() == AuditLog.Result.DENIED).hasSize(9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void plainScanPassesAHashTagThatOutlastsItsTimeout(int serverId) {
+    for (int batch = 0; batch < 16; batch++) {
+      String prefix = " {a}:hidden" + batch + ":";
+      owner.runCommand(
+          IntStream.range(0, 5000)
+              .mapToObj(index -> prefix + index + " 1")
+              .collect(Collectors.joining("", "MSET", "")));
+    }
+    owner.runCommand("SET {a}:own:1 1");
+    resp.cluster.getNetwork().setConditions(NetworkConditions.createReliable(25_000));
+
+    assertThat(scanKeys(connect(serverId, "{*}:own:*"))).containsExactly("{a}:own:1");
+  }
+
+  @Test
+  void reportsSelectLocksAndTransactionsBeforeTheirLimit() {
+    ReportFilter filter = new ReportFilter("refunds", KeyPatterns.parseList("{a}:own:*"));
+    IntStream.range(0, 20).forEach(index -> owner.beginTransaction("GETFORUPDATE {a}:" + index));
+    limited.beginTransaction("GETFORUPDATE {a}:own:1");
+    Key key = Key.of("{a}:own:1");
+
+    assertThat(
+            resp.cluster
+                .getServer(1)
+                .getNode(0)
+                .getCoordinator()
+                .listOldestTransactions(filter::selectsTransaction, 1))
+        .flatMap(TransactionReport::keys)
+        .containsExactly(key);
+    assertThat(
+            resp.cluster.getServers().stream()
+                .flatMap(
+                    server ->
+                        IntStream.range(0, SimRespCluster.LOOP_COUNT).mapToObj(server::getNode))
+                .flatMap(node -> node.getShardHost().getShards().stream())
+                .map(Shard::getLockTable)
+                .filter(Objects::nonNull)
+                .flatMap(
+                    table -> LockInspector.listLocks(table, 1, 0, filter::selectsKey, 1).stream()))
+        .map(LockReport::key)
+        .containsExactly(key);
+  }
+
+  @Test
   void tokenEndsWithItsPatternsAndKeepsItsOutcome() {
     SimRespCluster.Client earlier = connect(2, "*");
     String commit = "TXN.COMMIT " + earlier.beginTransaction("") + " SET secret 1";
@@ -105,14 +176,14 @@ class KeyAccessTest {
   void deadlockHidesOtherKeys() {
     SimRespCluster.Client other = resp.connect(2, 0);
     String first = owner.beginTransaction("LABEL cards GETFORUPDATE own1");
-    String second = other.beginTransaction("GETFORUPDATE secret");
-    String victim = limited.beginTransaction("GETFORUPDATE own2");
+    String second = other.beginTransaction("LABEL cards GETFORUPDATE secret");
+    String victim = limited.beginTransaction("LABEL refund GETFORUPDATE own2");
     var unused = owner.sendCommand("TXN.GETFORUPDATE " + first + " secret");
     unused = other.sendCommand("TXN.GETFORUPDATE " + second + " own2");
 
     assertThat(limited.runCommand("TXN.GETFORUPDATE " + victim + " own1"))
         .startsWith("-DEADLOCK")
-        .contains("own1", "own2", "(hidden)")
+        .contains("own1", "own2", "(hidden)", "refund")
         .doesNotContain("secret", "cards");
   }
 
@@ -160,15 +231,19 @@ class KeyAccessTest {
   @Test
   void plainScanReturnsOnlyTheUsersKeys() {
     List<String> expected = storeMixedKeys();
+
+    assertThat(scanKeys(limited)).hasSameElementsAs(expected);
+  }
+
+  private static List<String> scanKeys(SimRespCluster.Client client) {
     List<String> keys = new ArrayList<>();
     String cursor = "0";
     do {
-      List<String> words = splitReply(limited.runCommand("SCAN " + cursor + " COUNT 2"));
+      List<String> words = splitReply(client.runCommand("SCAN " + cursor + " COUNT 2"));
       cursor = words.get(0);
       keys.addAll(words.subList(1, words.size()));
     } while (!cursor.equals("0"));
-
-    assertThat(keys).hasSameElementsAs(expected);
+    return keys;
   }
 
   @Test

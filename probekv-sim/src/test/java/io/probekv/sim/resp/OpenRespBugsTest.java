@@ -2,6 +2,9 @@ package io.probekv.sim.resp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.probekv.core.auth.Grant;
+import io.probekv.core.auth.KeyPatterns;
+import io.probekv.core.auth.Role;
 import io.probekv.sim.resp.SimRespCluster.Client;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,6 +17,25 @@ final class OpenRespBugsTest {
   private final SimRespCluster resp = new SimRespCluster(1);
   private final Client client = resp.connect(1, 0);
   private final Client other = resp.connect(2, 0);
+
+  @ParameterizedTest
+  @CsvSource({"other, 0", "balance, 1"})
+  void declineNamesALaterAddToTheSameKey(String secondKey, int expectedIndex) {
+    client.runCommand("MSET balance 3 other 3");
+
+    assertThat(client.runCommand("TXN.EXEC id ADDMIN balance -500 0 ADDMIN " + secondKey + " -1 0"))
+        .endsWith("(operation " + expectedIndex + ")");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "-1, true"})
+  void storedDeclineShowsAKeyOutsideTheReadersPatterns(int delta, boolean showsKey) {
+    client.runCommand("TXN.EXEC own:id DIGEST d ADDMIN secret " + delta + " 0");
+    Grant grant = new Grant("refunds", Role.READ_WRITE, "", KeyPatterns.parseList("own*"), false);
+
+    String reply = resp.connect(1, 0, grant).runCommand("TXN.EXEC own:id DIGEST d SET own 1");
+    assertThat(reply.contains("secret")).isEqualTo(showsKey);
+  }
 
   @ParameterizedTest
   @CsvSource({"3, [", "1, -UNAVAILABLE"})

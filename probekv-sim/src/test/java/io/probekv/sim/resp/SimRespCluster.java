@@ -1,6 +1,7 @@
 package io.probekv.sim.resp;
 
 import io.probekv.cli.locks.SlowTransaction;
+import io.probekv.core.auth.AuditLog;
 import io.probekv.core.auth.Grant;
 import io.probekv.core.auth.PasswordVerifier;
 import io.probekv.core.auth.Role;
@@ -45,8 +46,23 @@ final class SimRespCluster {
   /** The servers whose RESP services have no node yet, as during a start. */
   final Set<Integer> startingServerIds = new HashSet<>();
 
+  /** Applies to later connections. */
+  AuditLog auditLog = AuditLog.NONE;
+
   private final Map<Integer, List<RespService>> servicesByServerId = new HashMap<>();
   private final List<Client> clients = new ArrayList<>();
+
+  private final class AuditedVerifier implements PasswordVerifier {
+    @Override
+    public Grant authenticate(String user, byte[] password) {
+      return PasswordVerifier.ACCEPT_ALL.authenticate(user, password);
+    }
+
+    @Override
+    public AuditLog getAuditLog() {
+      return auditLog;
+    }
+  }
 
   SimRespCluster(long seed) {
     this(seed, ClusterVersions.getNewestSupported());
@@ -215,8 +231,7 @@ final class SimRespCluster {
       loop = process.getLoop(loopIndex);
       service = servicesByServerId.get(process.getServerId()).get(loopIndex);
       long connectionId = simulator.getRandom().nextLong();
-      ConnectionCommands commands =
-          new ConnectionCommands(PasswordVerifier.ACCEPT_ALL, connectionId, "");
+      ConnectionCommands commands = new ConnectionCommands(new AuditedVerifier(), connectionId, "");
       commands.setGrant(grant);
       scheduler = new JobScheduler(service, connectionId, this);
       interpreter = new CommandInterpreter(commands, service.getAgeClock(), scheduler);

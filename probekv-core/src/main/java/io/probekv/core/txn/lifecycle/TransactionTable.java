@@ -15,6 +15,7 @@ import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.client.TxnOptions;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,8 +103,13 @@ public final class TransactionTable {
     nextSequence = Math.max(nextSequence, TxnId.MIN_DRAIN_SEQUENCE);
   }
 
-  public List<TransactionReport> listOldestTransactions(int limit) {
-    return streamAdmitted().limit(limit).map(TransactionTable::createReport).toList();
+  public List<TransactionReport> listOldestTransactions(
+      Predicate<TransactionReport> isSelected, int limit) {
+    return streamAdmitted()
+        .map(TransactionTable::createReport)
+        .filter(isSelected)
+        .limit(limit)
+        .toList();
   }
 
   public List<SlowAttempt> listSlowAttempts() {
