@@ -1,6 +1,7 @@
 package io.probekv.server;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.probekv.core.auth.ReportFilter;
 import io.probekv.core.lock.LockInspector;
 import io.probekv.core.lock.LockTable;
 import io.probekv.core.node.Node;
@@ -39,6 +40,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Collects reports from all loops of a running server. Thread-safe. */
@@ -75,28 +77,30 @@ final class Inspector {
     this.storage = storage;
   }
 
-  CompletableFuture<? extends Reply> handleRequest(InspectRequest request) {
+  CompletableFuture<? extends Reply> handleRequest(InspectRequest request, ReportFilter filter) {
     if (request instanceof InspectRequest.GetLocks getLocks) {
-      return collectLocks(getLocks.limit());
+      return collectLocks(getLocks.limit(), filter);
     }
     if (request instanceof InspectRequest.GetContention getContention) {
-      return collectContention(getContention.limit());
+      return collectContention(getContention.limit(), filter);
     }
     if (request instanceof InspectRequest.GetSlowAttempts getAttempts) {
-      return collectSlowAttempts(getAttempts);
+      return collectSlowAttempts(getAttempts, filter);
     }
     if (request instanceof InspectRequest.GetLockWaits getWaits) {
-      return collectLockWaits(getWaits.txnIds());
+      return collectLockWaits(getWaits.txnIds(), filter);
     }
     if (request instanceof InspectRequest.GetTransactions) {
-      return collectTransactions();
+      return collectTransactions(filter);
     }
     if (request instanceof InspectRequest.Kill kill) {
       return queryLoops(
               (loop, member) -> List.of(member.coordinator().killTransaction(kill.txnId())))
           .thenApply(results -> new InspectReply.Killed(Collections.min(results)));
     }
-    return request instanceof InspectRequest.GetDeadlocks ? collectDeadlocks() : collectStatus();
+    return request instanceof InspectRequest.GetDeadlocks
+        ? collectDeadlocks(filter)
+        : collectStatus();
   }
 
   CompletableFuture<InspectReply.Status> collectStatus() {
@@ -181,36 +185,38 @@ final class Inspector {
         storage.getShardSizes().findSize(status.groupId()));
   }
 
-  private CompletableFuture<Reply> collectLocks(int limit) {
+  private CompletableFuture<Reply> collectLocks(int limit, ReportFilter filter) {
     String error = Limits.checkRange("limit", limit, 1, InspectRequest.GetLocks.MAX_LIMIT);
     if (error != null) {
       return CompletableFuture.completedFuture(Reply.Failure.of(ErrorCode.ERR, error));
     }
-    return queryLoops((loop, member) -> listLocks(loop, nodes.get(loop.getLoopIndex()), limit))
+    return queryLoops(
+            (loop, member) -> listLocks(loop, nodes.get(loop.getLoopIndex()), filter, limit))
         .thenApply(
             reports ->
                 new InspectReply.Locks(
                     selectLargest(
                         reports,
+                        report -> true,
                         Comparator.comparingInt(LockReport::waiterCount),
                         limit,
                         LOCK_CODEC)));
   }
 
-  private static List<LockReport> listLocks(Loop loop, Node node, int limit) {
+  private static List<LockReport> listLocks(Loop loop, Node node, ReportFilter filter, int limit) {
     List<LockReport> reports = new ArrayList<>();
     for (Shard shard : node.getShardHost().getShards()) {
       LockTable<?> locks = shard.getLockTable();
       if (locks != null) {
         reports.addAll(
             LockInspector.listLocks(
-                locks, shard.getId(), loop.getMonotonicMs(), key -> true, limit));
+                locks, shard.getId(), loop.getMonotonicMs(), filter::selectsKey, limit));
       }
     }
     return reports;
   }
 
-  private CompletableFuture<Reply> collectContention(int limit) {
+  private CompletableFuture<Reply> collectContention(int limit, ReportFilter filter) {
     String error = Limits.checkRange("limit", limit, 1, InspectRequest.GetContention.MAX_LIMIT);
     if (error != null) {
       return CompletableFuture.completedFuture(Reply.Failure.of(ErrorCode.ERR, error));
@@ -223,12 +229,14 @@ final class Inspector {
                 new InspectReply.Contention(
                     selectLargest(
                         ContentionReport.mergeByKey(reports.stream()),
+                        report -> filter.selectsKey(report.key()),
                         Comparator.comparingLong(ContentionReport::waitMs),
                         limit,
                         CONTENTION_CODEC)));
   }
 
-  private CompletableFuture<Reply> collectSlowAttempts(InspectRequest.GetSlowAttempts request) {
+  private CompletableFuture<Reply> collectSlowAttempts(
+      InspectRequest.GetSlowAttempts request, ReportFilter filter) {
     String error =
         Limits.checkRange("limit", request.limit(), 1, InspectRequest.GetSlowAttempts.MAX_LIMIT);
     if (error != null) {
@@ -239,18 +247,17 @@ final class Inspector {
             attempts ->
                 new InspectReply.SlowAttempts(
                     selectLargest(
-                        attempts.stream()
-                            .filter(
-                                next ->
-                                    request.traceId().isEmpty()
-                                        || next.traceId().equals(request.traceId()))
-                            .toList(),
+                        attempts,
+                        next ->
+                            filter.selectsAttempt(next)
+                                && (request.traceId().isEmpty()
+                                    || next.traceId().equals(request.traceId())),
                         Comparator.comparingLong(SlowAttempt::endMs),
                         request.limit(),
                         SLOW_ATTEMPT_CODEC)));
   }
 
-  private CompletableFuture<Reply> collectLockWaits(List<TxnId> txnIds) {
+  private CompletableFuture<Reply> collectLockWaits(List<TxnId> txnIds, ReportFilter filter) {
     String error =
         Limits.checkRange(
             "txnIds count", txnIds.size(), 0, InspectRequest.GetSlowAttempts.MAX_LIMIT);
@@ -266,42 +273,48 @@ final class Inspector {
                 new InspectReply.LockWaits(
                     selectLargest(
                         waits,
+                        report -> filter.selectsKey(report.key()),
                         Comparator.comparingLong(LockWaitReport::waitMs),
                         MAX_LOCK_WAIT_COUNT,
                         LOCK_WAIT_CODEC)));
   }
 
-  private CompletableFuture<Reply> collectTransactions() {
+  private CompletableFuture<Reply> collectTransactions(ReportFilter filter) {
     int limit = InspectRequest.GetTransactions.MAX_COUNT;
-    return queryLoops((loop, member) -> member.coordinator().listOldestTransactions(limit))
+    return queryLoops(
+            (loop, member) ->
+                member.coordinator().listOldestTransactions(filter::selectsTransaction, limit))
         .thenApply(
             reports ->
                 new InspectReply.Transactions(
                     selectLargest(
                         reports,
+                        report -> true,
                         Comparator.comparingLong(TransactionReport::ageMs),
                         limit,
                         TRANSACTION_CODEC)));
   }
 
-  private CompletableFuture<Reply> collectDeadlocks() {
+  private CompletableFuture<Reply> collectDeadlocks(ReportFilter filter) {
     return queryLoops((loop, member) -> member.coordinator().getDetector().getRecentDeadlocks())
         .thenApply(
             reports ->
                 new InspectReply.Deadlocks(
                     selectLargest(
                         reports,
+                        filter::selectsDeadlock,
                         Comparator.comparingLong(DeadlockReport::resolvedAtMs),
                         MAX_DEADLOCK_COUNT,
                         DEADLOCK_CODEC)));
   }
 
-  /** Returns up to {@code limit} reports in descending order, as many as fit one reply. */
-  private static <T> List<T> selectLargest(
-      List<T> reports, Comparator<T> order, int limit, Codec<T> codec) {
+  /** Returns up to {@code limit} selected reports in descending order, as many as fit one reply. */
+  static <T> List<T> selectLargest(
+      List<T> reports, Predicate<T> isSelected, Comparator<T> order, int limit, Codec<T> codec) {
     List<T> selected = new ArrayList<>();
     long byteCount = 0;
-    for (T report : reports.stream().sorted(order.reversed()).limit(limit).toList()) {
+    for (T report :
+        reports.stream().filter(isSelected).sorted(order.reversed()).limit(limit).toList()) {
       byteCount += codec.encode(report).length;
       if (byteCount > Limits.MAX_REPLY_BYTES) {
         break;

@@ -2,6 +2,7 @@ package io.probekv.server;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
+import io.probekv.core.auth.ReportFilter;
 import io.probekv.core.node.Node;
 import io.probekv.core.node.ServerContext;
 import io.probekv.core.placement.ActiveVersion;
@@ -382,7 +383,8 @@ public final class Server {
         });
   }
 
-  private void handleAdminRequest(LoopContext context, Request request, Consumer<Reply> onReply) {
+  private void handleAdminRequest(
+      LoopContext context, Request request, ReportFilter filter, Consumer<Reply> onReply) {
     Reply identityReply = bootstrapper.handleRequest(request);
     Inspector runningInspector = inspector;
     if (identityReply != null) {
@@ -403,7 +405,7 @@ public final class Server {
     } else {
       var unused =
           runningInspector
-              .handleRequest((InspectRequest) request)
+              .handleRequest((InspectRequest) request, filter)
               .whenCompleteAsync(
                   (reply, error) ->
                       onReply.accept(

@@ -312,6 +312,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
           reply -> sendReply(requestId, isExcessPage(reply) ? PAGE_REFUSAL : reply);
       context.handleAdminRequest(
           guard.restrictRequest(request),
+          guard.createReportFilter(),
           AuditEvents.isAdministration(request) ? logAdministration(request, onReply) : onReply);
     }
   }

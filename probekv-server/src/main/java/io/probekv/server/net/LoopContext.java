@@ -1,5 +1,6 @@
 package io.probekv.server.net;
 
+import io.probekv.core.auth.ReportFilter;
 import io.probekv.core.txn.Coordinator;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.FailureReason;
@@ -28,7 +29,8 @@ public final class LoopContext {
    * loop.
    */
   public interface AdminHandler {
-    void handleRequest(LoopContext context, Request request, Consumer<Reply> onReply);
+    void handleRequest(
+        LoopContext context, Request request, ReportFilter filter, Consumer<Reply> onReply);
   }
 
   private final ServerLoop loop;
@@ -105,7 +107,7 @@ public final class LoopContext {
                 + ClusterMap.formatClusterId(clusterId));
   }
 
-  void handleAdminRequest(Request request, Consumer<Reply> onReply) {
-    adminHandler.handleRequest(this, request, onReply);
+  void handleAdminRequest(Request request, ReportFilter filter, Consumer<Reply> onReply) {
+    adminHandler.handleRequest(this, request, filter, onReply);
   }
 }

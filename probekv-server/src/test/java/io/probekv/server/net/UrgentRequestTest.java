@@ -62,7 +62,7 @@ final class UrgentRequestTest {
         new LoopContext(
             loop,
             Authenticator.INSECURE,
-            (unused, request, onReply) -> {
+            (unused, request, filter, onReply) -> {
               if (request instanceof ClusterRequest.GetMap) {
                 slowRequestEnd.join();
               }

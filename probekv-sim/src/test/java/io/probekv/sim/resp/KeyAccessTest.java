@@ -119,13 +119,7 @@ class KeyAccessTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void plainScanPassesAHashTagThatOutlastsItsTimeout(int serverId) {
-    for (int batch = 0; batch < 16; batch++) {
-      String prefix = " {a}:hidden" + batch + ":";
-      owner.runCommand(
-          IntStream.range(0, 5000)
-              .mapToObj(index -> prefix + index + " 1")
-              .collect(Collectors.joining("", "MSET", "")));
-    }
+    storeHiddenKeys("{a}:hidden", 16);
     owner.runCommand("SET {a}:own:1 1");
     resp.cluster.getNetwork().setConditions(NetworkConditions.createReliable(25_000));
 
@@ -218,13 +212,7 @@ class KeyAccessTest {
 
   @Test
   void scanPassesMoreOtherKeysThanOnePageMayRead() {
-    for (int batch = 0; batch < 8; batch++) {
-      String prefix = " secret" + batch + ":";
-      owner.runCommand(
-          IntStream.range(0, 5000)
-              .mapToObj(index -> prefix + index + " 1")
-              .collect(Collectors.joining("", "MSET", "")));
-    }
+    storeHiddenKeys("secret", 8);
     scanReturnsExactlyTheUsersKeys("", 100, "");
   }
 
@@ -266,6 +254,16 @@ class KeyAccessTest {
     IntStream.range(0, 40).forEach(index -> owner.runCommand("SET secret" + index + " 1"));
 
     assertThat(readPages.get()).isEqualTo(expected);
+  }
+
+  private void storeHiddenKeys(String name, int batchCount) {
+    for (int batch = 0; batch < batchCount; batch++) {
+      String prefix = " " + name + batch + ":";
+      owner.runCommand(
+          IntStream.range(0, 5000)
+              .mapToObj(index -> prefix + index + " 1")
+              .collect(Collectors.joining("", "MSET", "")));
+    }
   }
 
   /** Returns the limited user's keys. In one hash tag, they are between many others. */
