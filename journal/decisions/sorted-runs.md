@@ -25,6 +25,8 @@ It replaces the memtable on this path, RocksDB's compaction scheduler for users'
 With a growth factor of 8, a terabyte is rewritten 3.6 times and has at most 29 runs (`MergePlannerTest`). Nothing depends on the number of servers.
 A server with 1,600 shards reaches 512 buffered batches in 0.3 s, so its runs are a tenth of the size, and it rewrites each key once more.
 
+The estimate of garbage and the steps of a merge were [replaced later](bounded-merges.md).
+
 ## Measurements
 
 Three servers on 12 vCPUs of an idle 32-vCPU AMD EPYC VM, with 2 GiB heaps. **Each row is one run.** The vCPUs waited under 1 s for the host,
