@@ -78,6 +78,16 @@ final class RepairPlannerTest {
   }
 
   @Test
+  void noMoveStartsBeforeTheLeadersReportOrBehindItsMembership() {
+    map = createMap(Set.of(3), List.of(1, 2, 3), List.of());
+    ShardInfo shard = getShard();
+    planRepairs(List.of(1, 2, 3, 4, 5), new ShardInfo(SHARD_ID, 0, 1, shard.replicas(), 0));
+    assertThat(actions.hasAction(SHARD_ID)).isFalse();
+    planRepairs(List.of(1), new ShardInfo(SHARD_ID, 0, shard.endSlot(), shard.replicas(), 1, List.of(4), 2, shard.term()));
+    assertThat(actions.hasAction(SHARD_ID)).isFalse();
+  }
+
+  @Test
   void moveEndsWhenAnEarlierDirectiveAddsAVoter() {
     map = createMap(Set.of(3), List.of(1, 2, 3), List.of());
     planRepairs(List.of(1, 2, 3, 4, 5));
