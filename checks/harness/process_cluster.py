@@ -258,9 +258,10 @@ class ProcessCluster:
 
     def start_command(self, name: str, *arguments: object, connect: str | None = None) -> PipedCommand:
         address_option = ["--connect", connect or self.format_addresses()]
-        self.recent_commands.append(
-            process := PipedCommand(self.launcher, [*name.split(), *address_option, *map(str, arguments)])
-        )
+        process = PipedCommand(self.launcher, [*name.split(), *address_option, *map(str, arguments)])
+        # Polls of status would displace the commands that changed the cluster.
+        if name != "status":
+            self.recent_commands.append(process)
         return process
 
     def run_command(self, name: str, *arguments: object, connect: str | None = None) -> tuple[int, str]:

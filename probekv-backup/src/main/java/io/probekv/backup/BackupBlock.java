@@ -7,6 +7,7 @@ import io.probekv.protocol.ReadScope;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.ValueKind;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.ScopeChanges;
 import io.probekv.protocol.feed.FeedEntry;
 import io.probekv.protocol.feed.WallClockSample;
 import io.probekv.protocol.wire.ClusterVersions;
@@ -69,7 +70,7 @@ public sealed interface BackupBlock {
 
     /** Throws unless {@code page} may be added to this backup. */
     void requireScope(ScanPage page) {
-      Reply.Failure change = getScope().findChange(page.scope());
+      Reply.Failure change = ScopeChanges.findChange(getScope(), page.scope());
       if (change != null) {
         throw Conversions.toException(change);
       }

@@ -15,6 +15,7 @@ import io.probekv.protocol.Printable;
 import io.probekv.protocol.ReadScope;
 import io.probekv.protocol.ScanEntry;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.ScopeChanges;
 import io.probekv.protocol.cluster.ClusterMap;
 import io.probekv.protocol.feed.FeedEntry;
 import java.io.IOException;
@@ -137,7 +138,7 @@ public final class BackupRun {
       return "the earlier backup is of cluster "
           + ClusterMap.formatClusterId(state.header().clusterId());
     }
-    Reply.Failure scopeChange = state.header().getScope().findChange(scope);
+    Reply.Failure scopeChange = ScopeChanges.findChange(state.header().getScope(), scope);
     if (scopeChange != null) {
       return describeScopeChange(scopeChange.getReason(), state);
     }

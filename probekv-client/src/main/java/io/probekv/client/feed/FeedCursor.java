@@ -5,6 +5,7 @@ import io.probekv.client.internal.Conversions;
 import io.probekv.protocol.Printable;
 import io.probekv.protocol.ReadScope;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.ScopeChanges;
 import io.probekv.protocol.cluster.ClusterMap;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -39,7 +40,7 @@ public record FeedCursor(long clusterId, long timestamp, @Nullable ReadScope sco
 
   /** Returns why the feed cannot continue from here in the scope {@code actual}, or null. */
   public @Nullable ProbeKvException findScopeChange(ReadScope actual) {
-    Reply.Failure change = scope == null ? null : scope.findChange(actual);
+    Reply.Failure change = scope == null ? null : ScopeChanges.findChange(scope, actual);
     return change == null
         ? null
         : Conversions.toException(

@@ -12,6 +12,7 @@ import io.probekv.protocol.SnapshotInfo;
 import io.probekv.protocol.Write;
 import io.probekv.protocol.WriteList;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.client.ScopeChanges;
 import io.probekv.protocol.control.ShardResult;
 import io.probekv.protocol.control.StandbyControl;
 import java.util.ArrayList;
@@ -121,7 +122,7 @@ final class SnapshotCopier {
   }
 
   private static ScanPage requireSourceScope(StandbyControl control, ScanPage page) {
-    Reply.Failure change = Puller.getSourceScope(control).findChange(page.scope());
+    Reply.Failure change = ScopeChanges.findChange(Puller.getSourceScope(control), page.scope());
     if (change != null) {
       throw Puller.explainScopeChange(Conversions.toException(change));
     }

@@ -83,7 +83,10 @@ final class RepairPlannerTest {
     ShardInfo shard = getShard();
     planRepairs(List.of(1, 2, 3, 4, 5), new ShardInfo(SHARD_ID, 0, 1, shard.replicas(), 0));
     assertThat(actions.hasAction(SHARD_ID)).isFalse();
-    planRepairs(List.of(1), new ShardInfo(SHARD_ID, 0, shard.endSlot(), shard.replicas(), 1, List.of(4), 2, shard.term()));
+    planRepairs(
+        List.of(1),
+        new ShardInfo(
+            SHARD_ID, 0, shard.endSlot(), shard.replicas(), 1, List.of(4), 2, shard.term()));
     assertThat(actions.hasAction(SHARD_ID)).isFalse();
   }
 
