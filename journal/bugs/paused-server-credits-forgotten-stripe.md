@@ -9,3 +9,7 @@ The server then sent credits to a stripe that the base key had forgotten: the co
 Starting the lease at the request would miss the hints that a leader broadcasts. The cost is 8 bytes for each hint.
 
 **Test.** `AcceptLossTest.hintThatWaitedInAPausedServersSocketEndsWithItsEpoch` loses all five credits without the fix. The original script holds.
+
+**That was not all.** A further run of the script still lost 1 credit of 120. The resumed server routes its first payment before it learns of the new epoch. That prepare is dropped, but was then resent in the new one.
+So a transaction that began before its server learned of a loss now prepares nothing afterwards: it fails with `UNAVAILABLE`, and a prepare that is due for a resend becomes a cancellation.
+That also covers its reads of lost values. `creditThatWasRoutedInALostEpochIsNotResentInTheNext` shows it. Sending even a first prepare as a cancellation was shorter, but the simulator's vote checker refuses a vote without a prepare.
