@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 
-/** The key layout. Accounts and ids must contain no brace, slash or space. */
+/** The key layout. Accounts and ids must contain no brace, slash, at sign or space. */
 final class Keys {
   static final int BUCKET_COUNT = 16;
   static final String BALANCE_PREFIX = "balance:";
@@ -26,6 +26,11 @@ final class Keys {
     return "request:{" + account + "}:" + id;
   }
 
+  /** Makes {@code id}, which is unique for {@code account}, unique among all accounts. */
+  static String formatScopedId(String account, String id) {
+    return account + "/" + id;
+  }
+
   static String formatSpending(String account, LocalDate day) {
     return "spending:{" + account + "}:" + day;
   }
@@ -39,7 +44,7 @@ final class Keys {
   }
 
   static String formatDueHold(Ledger.Hold hold) {
-    String id = hold.order().customer() + ":" + hold.order().id();
+    String id = formatScopedId(hold.order().customer(), hold.order().id());
     return formatDuePrefix(Math.floorMod(id.hashCode(), BUCKET_COUNT))
         + formatTime(hold.dueTime())
         + ":"

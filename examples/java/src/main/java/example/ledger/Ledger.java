@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.List;
 
 /** The transactions that move money. Each is safe to repeat. See docs/ledger-guide.md. */
@@ -63,8 +62,7 @@ final class Ledger {
   void depositMoney(String id, String account, long amount, Instant time) {
     requirePositive(amount);
     Operations operations = new Operations();
-    appendPosting(operations, BANK, -amount, id, time);
-    appendPosting(operations, account, amount, id, time);
+    appendTransfer(operations, BANK, account, amount, Keys.formatScopedId(account, id), time);
     client.execute(Keys.formatRequest(account, id), createOptions("deposit", time), operations);
   }
 
@@ -73,8 +71,7 @@ final class Ledger {
     LocalDate day = LocalDate.ofInstant(order.time, ZoneOffset.UTC);
     Operations operations =
         new Operations().add(Keys.formatSpending(order.customer, day), -order.amount, -DAILY_LIMIT);
-    appendPosting(operations, order.customer, -order.amount, newPaymentId, order.time);
-    appendPosting(operations, order.merchant, order.amount, newPaymentId, order.time);
+    appendPayment(operations, "pay", order);
     TransactionOptions options =
         createOptions("checkout", order.time)
             .withRequestDigest((order.merchant + " " + order.amount).getBytes(UTF_8));
@@ -94,6 +91,7 @@ final class Ledger {
     return tryExecute(
         "hold",
         order,
+        createOptions("hold", order.time),
         new Operations()
             .add(Keys.formatBalance(order.customer), -order.amount, 0)
             .add(Keys.formatHeldBalance(order.customer), order.amount)
@@ -103,24 +101,37 @@ final class Ledger {
 
   /** Returns false if the hold has been released. */
   boolean captureHold(Hold hold) {
-    Order order = hold.order;
     Operations operations = createHoldRemoval(hold);
-    appendPosting(operations, order.customer, -order.amount, order.id, order.time);
-    appendPosting(operations, order.merchant, order.amount, order.id, order.time);
-    return tryExecute("capture", order, operations);
+    appendPayment(operations, "capture", hold.order);
+    return tryExecute("capture", hold.order, createOptions("capture", hold.dueTime), operations);
   }
 
-  /** Releases up to a page of each bucket's holds that are due, and returns their number. */
+  /**
+   * Releases up to a page of each bucket's holds that are due, and returns their number. After a
+   * failure it continues with the other holds, and then throws the last one.
+   */
   long releaseDueHolds(Instant now) {
-    List<ScanEntry> entries = new ArrayList<>();
+    long releasedCount = 0;
+    RuntimeException lastFailure = null;
     for (int bucket = 0; bucket < Keys.BUCKET_COUNT; bucket++) {
-      String prefix = Keys.formatDuePrefix(bucket);
-      ScanBounds bounds = new ScanBounds(null, Key.of(prefix + Keys.formatTime(now)), false);
-      entries.addAll(
-          client.runTransaction(
-              TransactionOptions.READ_ONLY, txn -> txn.scan(prefix, bounds, SWEEP_PAGE_SIZE)));
+      List<ScanEntry> entries = List.of();
+      try {
+        entries = scanDueHolds(bucket, now);
+      } catch (ProbeKvException e) {
+        lastFailure = e;
+      }
+      for (ScanEntry entry : entries) {
+        try {
+          releasedCount += releaseHold(Hold.decode(entry.value())) ? 1 : 0;
+        } catch (RuntimeException e) {
+          lastFailure = e;
+        }
+      }
     }
-    return entries.stream().filter(entry -> releaseHold(Hold.decode(entry.value()))).count();
+    if (lastFailure != null) {
+      throw lastFailure;
+    }
+    return releasedCount;
   }
 
   /** Pays out the merchant's balance in the snapshot {@code cutOff}, and returns that amount. */
@@ -131,8 +142,7 @@ final class Ledger {
             txn -> txn.getLong(Keys.formatBalance(merchant)));
     String id = "settlement:" + cutOff;
     Operations operations = new Operations();
-    appendPosting(operations, merchant, -amount, id, cutOffTime);
-    appendPosting(operations, BANK, amount, id + ":" + merchant, cutOffTime);
+    appendTransfer(operations, merchant, BANK, amount, Keys.formatScopedId(merchant, id), cutOffTime);
     client.execute(
         Keys.formatRequest(merchant, id), createOptions("settlement", cutOffTime), operations);
     return amount;
@@ -140,11 +150,11 @@ final class Ledger {
 
   /** After an interruption, call it again with the same arguments. */
   void runPayroll(String id, String employer, List<Salary> salaries, Instant time) {
-    String escrow = "payroll:" + id;
+    String escrow = "payroll:" + employer + "@" + id;
     TransactionOptions options = createOptions("payroll", time);
     Operations funding = new Operations();
-    appendPosting(funding, employer, -sumSalaries(salaries), escrow, time);
-    appendPosting(funding, escrow, sumSalaries(salaries), escrow, time);
+    String fundingId = Keys.formatScopedId(escrow, "funding");
+    appendTransfer(funding, employer, escrow, sumSalaries(salaries), fundingId, time);
     client.execute(Keys.formatRequest(escrow, "funding"), options, funding);
     for (int start = 0; start < salaries.size(); start += PAYROLL_CHUNK_SIZE) {
       List<Salary> chunk =
@@ -153,15 +163,24 @@ final class Ledger {
       appendPosting(operations, escrow, -sumSalaries(chunk), "chunk:" + start, time);
       for (int index = 0; index < chunk.size(); index++) {
         Salary salary = chunk.get(index);
-        String entryId = escrow + ":" + (start + index);
+        String entryId = Keys.formatScopedId(escrow, "salary:" + (start + index));
         appendPosting(operations, salary.customer, salary.amount, entryId, time);
       }
       client.execute(Keys.formatRequest(escrow, "chunk:" + start), options, operations);
     }
   }
 
+  private List<ScanEntry> scanDueHolds(int bucket, Instant now) {
+    String prefix = Keys.formatDuePrefix(bucket);
+    ScanBounds bounds = new ScanBounds(null, Key.of(prefix + Keys.formatTime(now)), false);
+    return client.runTransaction(
+        TransactionOptions.READ_ONLY, txn -> txn.scan(prefix, bounds, SWEEP_PAGE_SIZE));
+  }
+
+  /** It has no expiry, because it must apply however late. Its condition prevents a repeat. */
   private boolean releaseHold(Hold hold) {
-    return tryExecute("release", hold.order, createHoldRemoval(hold));
+    TransactionOptions options = TransactionOptions.DEFAULT.withLabel("release");
+    return tryExecute("release", hold.order, options, createHoldRemoval(hold));
   }
 
   /** Returns the operations that end {@code hold}, and make its money available again. */
@@ -176,6 +195,21 @@ final class Ledger {
         .add(Keys.formatBalance(order.customer), order.amount);
   }
 
+  private static void appendPayment(Operations operations, String action, Order order) {
+    String entryId = Keys.formatScopedId(order.customer, action + ":" + order.id);
+    appendTransfer(operations, order.customer, order.merchant, order.amount, entryId, order.time);
+  }
+
+  /** {@code entryId} is the account and id of the idempotency key, so no other request has it. */
+  private static void appendTransfer(
+      Operations operations, String payer, String payee, long amount, String entryId, Instant time) {
+    if (payer.equals(payee)) {
+      throw new IllegalArgumentException("payer and payee are both " + payer);
+    }
+    appendPosting(operations, payer, -amount, entryId, time);
+    appendPosting(operations, payee, amount, entryId, time);
+  }
+
   /** Changes a balance and records that. Only the bank's balance may be negative. */
   private static void appendPosting(
       Operations operations, String account, long amount, String id, Instant time) {
@@ -187,10 +221,10 @@ final class Ledger {
     operations.putLong(Keys.formatEntry(account, time, id), amount);
   }
 
-  private boolean tryExecute(String action, Order order, Operations operations) {
+  private boolean tryExecute(String action, Order order, TransactionOptions options, Operations operations) {
     try {
       String key = Keys.formatRequest(order.customer, action + ":" + order.id);
-      client.execute(key, createOptions(action, order.time), operations);
+      client.execute(key, options, operations);
       return true;
     } catch (ProbeKvException e) {
       requireDecline(e);
