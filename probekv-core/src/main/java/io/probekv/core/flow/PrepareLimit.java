@@ -25,7 +25,7 @@ public final class PrepareLimit {
   private boolean isLimited;
   private long overloadMs;
 
-  /** The last time at which a prepare was pending or overload was reported. */
+  /** The last time at which a prepare was pending or held back, or overload was reported. */
   private long activeMs;
 
   public PrepareLimit(FlowSettings settings) {
@@ -35,6 +35,11 @@ public final class PrepareLimit {
   public void addPending(int delta, long nowMs) {
     liftIfIdle(nowMs);
     pendingCount += delta;
+    activeMs = nowMs;
+  }
+
+  /** Records that prepares are held back, so that their absence lifts no limit. */
+  public void recordBacklog(long nowMs) {
     activeMs = nowMs;
   }
 

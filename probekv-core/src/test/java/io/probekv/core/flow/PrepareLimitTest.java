@@ -26,6 +26,15 @@ class PrepareLimitTest {
   }
 
   @Test
+  void periodInWhichPreparesAreHeldBackKeepsTheLimit() {
+    limit.addPending(-1, 100);
+    limit.recordBacklog(9975);
+    limit.addPending(1, 10_000);
+
+    assertThat(limit.isReached(COORDINATOR_COUNT)).isTrue();
+  }
+
+  @Test
   void laterAnswerWithoutOverloadLiftsTheLimit() {
     limit.recordDelay(0, 100);
     assertThat(limit.isReached(COORDINATOR_COUNT)).isTrue();

@@ -10,8 +10,9 @@ import io.probekv.core.shard.state.ShardCommand;
 import io.probekv.protocol.TxnId;
 import io.probekv.protocol.peer.FeedMessage;
 import io.probekv.protocol.peer.ShardMessage;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,9 @@ public final class QueuedPrepareTracker implements LeaderComponent {
   /** For a shard that has not answered, which means that it has no queued prepare. */
   private static final long RETRY_INTERVAL_MS = 200;
 
+  /** A prepare seldom begins to wait when it is older, so its queries back off by up to as much. */
+  private static final long BACKOFF_AGE_MS = 1000;
+
   private static final int MAX_QUERIES_PER_ROUND = 32;
 
   private final LeaderContext context;
@@ -39,6 +43,9 @@ public final class QueuedPrepareTracker implements LeaderComponent {
 
   /** The map may name a dead leader of these, so their next query goes to every replica. */
   private final IntOpenHashSet unansweredShardIds = new IntOpenHashSet();
+
+  /** When the newest of the old prepares with each shard arrived. */
+  private final Int2LongOpenHashMap newestPrepareMsByShard = new Int2LongOpenHashMap();
 
   private final Interval writesQueryInterval = new Interval(1000);
   private long nextRoundMs;
@@ -79,14 +86,16 @@ public final class QueuedPrepareTracker implements LeaderComponent {
   }
 
   private void updateParticipants(long nowMs) {
-    IntOpenHashSet shardIds = new IntOpenHashSet();
+    newestPrepareMsByShard.clear();
     List<TxnId> undescribedIds = new ArrayList<>(0);
     for (ShardTransaction transaction : registry.getTransactions()) {
       ShardCommand.Prepare prepare = transaction.getPrepare();
       if (prepare != null
           && !transaction.isVotePending()
           && prepare.timestamp() <= previousRoundTimestamp) {
-        shardIds.addAll(IntArrayList.wrap(prepare.participants()));
+        for (int shardId : prepare.participants()) {
+          newestPrepareMsByShard.put(shardId, transaction.getCreatedMs());
+        }
         if (context.state.getFeed().isEarlierPrepare(prepare.txnId())) {
           undescribedIds.add(prepare.txnId());
         }
@@ -97,6 +106,7 @@ public final class QueuedPrepareTracker implements LeaderComponent {
         context.loop.send(txnId.serverId(), new FeedMessage.QueryWrites(txnId, context.shardId));
       }
     }
+    IntSet shardIds = newestPrepareMsByShard.keySet();
     shardIds.remove(context.shardId);
     nextQueryMsByShard.keySet().retainAll(shardIds);
     unansweredShardIds.retainAll(shardIds);
@@ -106,7 +116,7 @@ public final class QueuedPrepareTracker implements LeaderComponent {
   private void sendQueries(long nowMs) {
     List<Integer> dueShardIds =
         nextQueryMsByShard.entrySet().stream()
-            .filter(entry -> entry.getValue() <= nowMs)
+            .filter(entry -> entry.getValue() + getBackoffMs(entry.getKey(), nowMs) <= nowMs)
             .sorted(Map.Entry.comparingByValue())
             .limit(MAX_QUERIES_PER_ROUND)
             .map(Map.Entry::getKey)
@@ -124,6 +134,13 @@ public final class QueuedPrepareTracker implements LeaderComponent {
         ShardBroadcast.sendToReplicas(context.loop, context.environment.router, query);
       }
     }
+  }
+
+  private long getBackoffMs(int shardId, long nowMs) {
+    long ageMs = nowMs - newestPrepareMsByShard.get(shardId);
+    return unansweredShardIds.contains(shardId)
+        ? Math.max(0, Math.min(BACKOFF_AGE_MS, ageMs - BACKOFF_AGE_MS))
+        : 0;
   }
 
   private void handleReport(ShardMessage.QueuedPreparesReport report) {

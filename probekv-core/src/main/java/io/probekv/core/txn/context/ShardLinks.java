@@ -194,7 +194,8 @@ public final class ShardLinks {
 
     /** Returns whether a recent leader change explains a backlog. */
     public boolean hasNewLeader() {
-      return runningMs < newLeaderUntilMs;
+      return runningMs < newLeaderUntilMs
+          || (reporterId != 0 && reporterId != router.getLeader(shardId));
     }
 
     private void checkLeaderServer() {
@@ -204,6 +205,9 @@ public final class ShardLinks {
     }
 
     private void tick() {
+      if (isBacklogged()) {
+        prepareLimit.recordBacklog(runningMs);
+      }
       if (backlog.isProbeDue(runningMs)
           && backlog.tryStartProbe(
               router.getClusterMap().servers().size(), loop.getRepairBackoffMs(), runningMs)) {
