@@ -8,7 +8,7 @@
 | `node-execute-behind-down-shard`, `node-pipeline-never-replaced` | Replies come in order, so one stalled `execute` or a dead connection delayed all later ones. | A pipeline with several commands and no reply for half of the failover timeout is closed, and each call resends on its own connection. That replaces the rule for timeouts of 10 s or more. | 0 of 400 and 0 of 589 failed, instead of nearly all. |
 | `node-expired-certificate-crashes` | ioredis handles only a socket's first error. | A permanent listener. | 8 of 8 processes ended normally. |
 | `python-fork-inherits-lock` | The child inherited a held lock. | Each process has its own locks. | Holds. |
-| `reports/node-blocked-loop-fails-commits` | Timers ran before the sockets were read. | A timeout is checked after the next poll. | See below. |
+| `reports/node-blocked-loop-fails-commits` | Timers ran before the sockets were read. | A timeout is checked after the next poll. | Held in 1 of 2 runs. The other, beside a build on the same CPUs, retried 16 of 6,871 transactions and failed none; it was not traced. |
 
 **Cost.** A Node.js client can open three times as many connections. A payment behind a stalled one waits 0.5 to 1 s before it is resent.
 

@@ -18,7 +18,9 @@ import io.probekv.protocol.Printable;
 import io.probekv.protocol.client.InspectReply;
 import io.probekv.protocol.client.InspectReply.Replica;
 import io.probekv.protocol.cluster.ClusterMap;
+import io.probekv.protocol.cluster.ReplicaStatus;
 import io.probekv.protocol.cluster.ReplicaStatus.Role;
+import io.probekv.protocol.cluster.ShardInfo;
 import io.probekv.protocol.cluster.ShardSize;
 import io.probekv.server.security.Authenticator;
 import java.time.Duration;
@@ -26,9 +28,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +52,8 @@ final class HealthMonitor {
   private volatile @Nullable Inspector inspector;
   private volatile Authenticator authenticator = Authenticator.INSECURE;
   private volatile boolean isRemoved;
+  private volatile Set<Integer> mappedVoterGroupIds = Set.of();
+  private boolean hasBeenReady;
   private volatile String lifecycleReason =
       "waiting for 'probekv init' or for a seed that is a member";
   private InspectReply.@Nullable Status status;
@@ -128,6 +134,11 @@ final class HealthMonitor {
   }
 
   void checkMembership(ClusterMap map, int serverId) {
+    mappedVoterGroupIds =
+        map.shards().stream()
+            .filter(shard -> shard.replicas().contains(serverId))
+            .map(ShardInfo::id)
+            .collect(Collectors.toUnmodifiableSet());
     if (!isRemoved && map.isRemoved(serverId)) {
       isRemoved = true;
       LOG.warn(
@@ -184,26 +195,39 @@ final class HealthMonitor {
     if (!missingShardIds.isEmpty()) {
       return "shard " + Collections.min(missingShardIds) + " has no replica on this server yet";
     }
-    for (Replica replica : status.replicas()) {
-      int groupId = replica.status().groupId();
+    String replicaProblem =
+        findReplicaProblem(status.replicas().stream().map(Replica::status).toList());
+    return replicaProblem.isEmpty() ? status.startupWait() : replicaProblem;
+  }
+
+  /** Returns why one of {@code replicas} makes the server unready, or the empty string. */
+  String findReplicaProblem(List<ReplicaStatus> replicas) {
+    for (ReplicaStatus replica : replicas) {
+      int groupId = replica.groupId();
+      // A replica that a move is still copying is in no quorum. At a start, the map may be too old
+      // to tell.
+      boolean isBeingReceived =
+          hasBeenReady
+              && !mappedVoterGroupIds.contains(groupId)
+              && !replica.membership().isVoter(replica.serverId());
       // Transactions do not depend on the placement group.
-      if (groupId == ClusterMap.PLACEMENT_GROUP_ID) {
+      if (groupId == ClusterMap.PLACEMENT_GROUP_ID || isBeingReceived) {
         continue;
       }
-      if (replica.status().role() == Role.RECOVERING) {
-        return "shard " + groupId + " is " + replica.status().waitReason();
+      if (replica.role() == Role.RECOVERING) {
+        return "shard " + groupId + " is " + replica.waitReason();
       }
-      if (replica.status().leaderId() == 0) {
+      if (replica.leaderId() == 0) {
         return "shard " + groupId + " has no known leader";
       }
       // Its group could not commit without another member, so no other server may stop.
-      boolean isLagging =
-          replica.status().role() == Role.FOLLOWER && !replica.status().waitReason().isEmpty();
-      if (isLagging || replica.status().isWaitingForClock()) {
-        return "shard " + groupId + " reports: " + replica.status().waitReason();
+      boolean isLagging = replica.role() == Role.FOLLOWER && !replica.waitReason().isEmpty();
+      if (isLagging || replica.isWaitingForClock()) {
+        return "shard " + groupId + " reports: " + replica.waitReason();
       }
     }
-    return status.startupWait();
+    hasBeenReady = true;
+    return "";
   }
 
   private void refreshStatus() {

@@ -177,6 +177,7 @@ public final class ClientSession extends Session {
 
   /** Returns whether the scan may go on. Otherwise it has been answered. */
   private static boolean admitScan(Transaction transaction, long requestId, Key prefix) {
+    transaction.markScanning();
     String excess =
         transaction.getOptions().snapshot() != null
             ? null

@@ -1,6 +1,7 @@
 package io.probekv.resp.autocommit;
 
 import io.probekv.core.runtime.Loop;
+import io.probekv.protocol.FailureReason;
 import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.retry.RetryPolicy;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,10 @@ public final class RetryLoop {
     }
     lastAbort = failure.code().isRetryable() ? failure : lastAbort;
     long delayMicros = policy.recordFailure(failure, loop.getMonotonicMicros(), loop.getRandom());
-    if (delayMicros == RetryPolicy.NO_RETRY || abortCause != null) {
+    // Every attempt goes to this server, so only the client can retry after its shutdown.
+    if (delayMicros == RetryPolicy.NO_RETRY
+        || abortCause != null
+        || failure.getReason() == FailureReason.SHUTTING_DOWN) {
       reportFailure(failure);
       return;
     }

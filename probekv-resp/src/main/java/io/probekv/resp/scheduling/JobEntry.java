@@ -131,7 +131,10 @@ final class JobEntry {
   }
 
   boolean hasCommitted() {
-    return RespValue.OK.equals(reply) && (job instanceof Job.Execute || isCommit());
+    // A TXN.EXEC replies with its stored result, if it has one.
+    return reply != null
+        && !(reply instanceof RespValue.SimpleError)
+        && (job instanceof Job.Execute || isCommit());
   }
 
   boolean isPlainWrite() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.client.ClusterRequest;
 import io.probekv.protocol.client.Reply;
+import io.probekv.protocol.peer.RaftMessage;
 import io.probekv.sim.cluster.SimCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +42,20 @@ final class RequestedTransferTest {
 
     assertFailure(requestTransfer(1, followerId), ErrorCode.UNAVAILABLE, "no recent report");
     assertThat(cluster.getLeaderId(1)).isEqualTo(leaderId);
+  }
+
+  @Test
+  void formerLeaderOfAShardWithoutAQuorumIsNotReportedAsItsLeader() {
+    int leaderId = cluster.getLeaderId(1);
+    cluster
+        .getNetwork()
+        .addFilter(
+            sent ->
+                !(sent.message() instanceof RaftMessage) || sent.message().getRoutingKey() != 1);
+    fixture.simulator.runForMs(5000);
+    assertThat(cluster.getLeaderId(1)).isZero();
+
+    assertThat(requestTransfer(1, leaderId)).isInstanceOf(Reply.Failure.class);
   }
 
   private Reply requestTransfer(int groupId, int serverId) {

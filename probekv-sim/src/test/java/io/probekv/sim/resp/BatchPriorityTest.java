@@ -7,6 +7,8 @@ import io.probekv.core.auth.KeyPatterns;
 import io.probekv.core.auth.Role;
 import io.probekv.protocol.peer.ShardMessage;
 import io.probekv.sim.Envelope;
+import io.probekv.sim.client.SimClusterClients;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -28,15 +30,24 @@ class BatchPriorityTest {
   private long maxPaymentMs;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void batchWorkYieldsAndAdvances(boolean scans) {
+  @ValueSource(strings = {"", "READONLY", "READONLY SNAPSHOT day"})
+  void batchWorkYieldsAndAdvances(String scanOptions) {
     payer.runCommand("MSET {a}1 1 {a}2 2");
+    boolean scans = !scanOptions.isEmpty();
+    if (scanOptions.contains("SNAPSHOT")) {
+      SimClusterClients clients = new SimClusterClients(resp.cluster);
+      clients.awaitResult(
+          clients
+              .createClient(resp.cluster.getMap())
+              .getSnapshotAdmin()
+              .createAsync("day", null, Duration.ofDays(1)));
+    }
     for (int i = 0; i < 16; i++) {
       SimRespCluster.Client client = resp.connect(1, 0, BATCH);
       repeatCommand(
           client,
           scans
-              ? "TXN.SCAN " + client.beginTransaction("READONLY") + " {a} 0 COUNT 1"
+              ? "TXN.SCAN " + client.beginTransaction(scanOptions) + " {a} 0 COUNT 1"
               : createLoad(i));
     }
     int countWithoutTraffic = countBatchReplies();

@@ -36,6 +36,19 @@ class ShutdownTest {
     assertThat(finishedLoopCount).hasValue(SimRespCluster.LOOP_COUNT);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"TXN.EXEC payment ADD b 1", "SET b 1", "GET b"})
+  void stoppingServerRefusesACommandAtOnce(String command) {
+    Client stopping = resp.connect(leaderId, 0);
+    client.beginTransaction("GETFORUPDATE a");
+    startHandover();
+    resp.simulator.runForMs(10);
+    long startMs = resp.simulator.getNowMs();
+
+    assertThat(stopping.runCommand(command)).contains("UNAVAILABLE", "is shutting down");
+    assertThat(resp.simulator.getNowMs() - startMs).isLessThan(50);
+  }
+
   @Test
   void abandonedLockLeavesTimeForTheHandover() {
     client.beginTransaction("GETFORUPDATE a");

@@ -463,10 +463,14 @@ public final class ReportTable {
    */
   boolean hasRunningMajority(ShardInfo info) {
     return countRunningVoters(info) > info.replicas().size() / 2
-        || (info.replicas().size() > ClusterMap.REPLICATION_FACTOR
-            && getLoopReports(info.leaderHint()).stream()
-                .flatMap(report -> report.ledGroups().stream())
-                .anyMatch(led -> led.group().id() == info.id()));
+        || (info.replicas().size() > ClusterMap.REPLICATION_FACTOR && hasLeader(info));
+  }
+
+  /** The map keeps the last leader of a group that has none. Its latest report does not. */
+  boolean hasLeader(ShardInfo info) {
+    return getLoopReports(info.leaderHint()).stream()
+        .flatMap(report -> report.ledGroups().stream())
+        .anyMatch(led -> led.group().id() == info.id());
   }
 
   public boolean isHealthy(ShardInfo info) {

@@ -42,7 +42,15 @@ public final class RequestedTransfers {
           ErrorCode.UNAVAILABLE, "the placement leader has no recent report of server " + serverId);
     }
     if (group.leaderHint() == serverId) {
-      return new Reply.Ok();
+      return reports.hasLeader(group)
+          ? new Reply.Ok()
+          : Reply.Failure.of(
+              ErrorCode.UNAVAILABLE,
+              "server "
+                  + serverId
+                  + " no longer leads shard "
+                  + group.id()
+                  + ", which has no known leader");
     }
     if (!actions.hasAction(group.id()) && reports.getCurrentVoters(group).contains(serverId)) {
       actions.startTransfer(group, serverId, "an operator has requested it");

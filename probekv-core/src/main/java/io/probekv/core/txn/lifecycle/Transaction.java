@@ -57,6 +57,7 @@ public final class Transaction extends TrackedTransaction {
 
   private final long startMicros;
   private final long epochId;
+  private boolean hasScans;
   private final MemoryCharge charge;
   private long requestBytes;
   private final RequestQueue requests = new RequestQueue();
@@ -368,8 +369,12 @@ public final class Transaction extends TrackedTransaction {
     return session.getOrigin().isBatch();
   }
 
+  public void markScanning() {
+    hasScans = true;
+  }
+
   boolean hasScans() {
-    return pinCount > 0;
+    return hasScans;
   }
 
   void startRequest(PendingRequest request) {
