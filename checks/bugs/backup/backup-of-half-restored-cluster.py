@@ -5,7 +5,7 @@ import time
 
 from checks.harness.local_cluster import LocalCluster
 from checks.harness.resp import Connection
-from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
+from checks.harness.script import IS_CONTROL, run_script
 
 KEY_COUNT = 200_000
 
@@ -22,8 +22,7 @@ def check_promise():
         backup = None if IS_CONTROL else live.start_continuous_backup(second_path)
         restore = live.start_command("restore", "--connect", live.addresses, first_path, "--prefix", "account:", "--threads", 1)
         sample_keys = [f"account:{index}" for index in range(10)]
-        wait_or_fail(lambda: any(live_client.call_until_success("MGET", *sample_keys)), 60, "the first restored key")
-        restore.kill()
+        restore.kill_when(lambda: any(live_client.call_until_success("MGET", *sample_keys)), "the first restored key")
         backup = backup or live.start_command("backup", "--connect", live.addresses, "--continuous", second_path)
         time.sleep(6)
         backup.terminate()

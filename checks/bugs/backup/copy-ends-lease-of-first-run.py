@@ -9,7 +9,7 @@ from pathlib import Path
 
 from checks.harness.local_cluster import LocalCluster
 from checks.harness.resp import Connection
-from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
+from checks.harness.script import IS_CONTROL, run_script
 
 
 def check_promise():
@@ -19,10 +19,8 @@ def check_promise():
         arguments = ["backup", "--connect", cluster.addresses, "--threads", 1]
         partial_path = Path(cluster.root, "first.partial")
         backup = cluster.start_command(*arguments, cluster.root + "/first")
-        wait_or_fail(lambda: partial_path.exists() and partial_path.stat().st_size > 100, 60, "the first block")
-        backup.send_signal(signal.SIGSTOP)
+        backup.pause_when(lambda: partial_path.exists() and partial_path.stat().st_size > 100, "the first block")
         shutil.copy(partial_path, cluster.root + "/second.partial")
-        backup.send_signal(signal.SIGSTOP)
         if not IS_CONTROL:
             cluster.run_command(*arguments, cluster.root + "/second")
         call("SET", "account:0", 2)

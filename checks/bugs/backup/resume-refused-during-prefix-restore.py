@@ -19,8 +19,7 @@ def check_promise():
         connection.call_until_success("DEL", *KEYS)
         backup = cluster.start_continuous_backup(path)
         restore = cluster.start_command("restore", "--connect", cluster.addresses, cluster.root + "/file", "--prefix", "session:", "--threads", 1)
-        wait_or_fail(lambda: any(connection.call_until_success("MGET", *KEYS)), 60, "the first restored key")
-        restore.kill()
+        restore.kill_when(lambda: any(connection.call_until_success("MGET", *KEYS)), "the first restored key")
         if not IS_CONTROL:
             backup.kill()
             backup.wait()

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from checks.harness.local_cluster import LocalCluster
 from checks.harness.resp import Connection
-from checks.harness.script import IS_CONTROL, run_script, wait_or_fail
+from checks.harness.script import IS_CONTROL, run_script
 
 KEYS = [f"account:{index}" for index in range(20_000)]
 
@@ -19,8 +19,7 @@ def start_paused_backup(cluster, directory):
     directory.mkdir()
     partial_file = directory / "wallet.backup.partial"
     process = cluster.start_command("backup", "--connect", cluster.addresses, directory / "wallet.backup")
-    wait_or_fail(lambda: partial_file.exists() and partial_file.stat().st_size > 1000, 60, "the first page of keys")
-    process.send_signal(signal.SIGSTOP)
+    process.pause_when(lambda: partial_file.exists() and partial_file.stat().st_size > 1000, "the first page of keys")
     return process
 
 
