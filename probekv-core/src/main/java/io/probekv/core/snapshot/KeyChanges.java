@@ -172,7 +172,8 @@ public final class KeyChanges {
             layer,
             storeKey,
             StoredValues.setStamp(replaced, stamp),
-            !lateKeys.isEmpty() && lateKeys.contains(key));
+            !lateKeys.isEmpty() && lateKeys.contains(key),
+            change.replaced() == null);
       }
       return layer.timestamp();
     }
@@ -198,12 +199,13 @@ public final class KeyChanges {
     Layer previous = writer.findLayerBefore(timestamp);
     byte[] unchanged = previous == null ? null : readValue(writer, storeKey, previous);
     if (previous != null && unchanged != null) {
-      writer.putValue(previous, storeKey, unchanged, true);
+      writer.putValue(previous, storeKey, unchanged, true, false);
     }
     for (Layer layer : writer.getLayers()) {
       if (!layer.isDropped() && layer.timestamp() >= timestamp && layer.timestamp() <= stamp) {
         byte[] sum = addition.apply(StoredValues.removeStamp(readValue(writer, storeKey, layer)));
-        writer.putValue(layer, storeKey, StoredValues.setStamp(sum, getTimestamp(previous)), true);
+        writer.putValue(
+            layer, storeKey, StoredValues.setStamp(sum, getTimestamp(previous)), true, false);
         previous = layer;
       }
     }

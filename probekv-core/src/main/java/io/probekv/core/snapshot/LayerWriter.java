@@ -13,7 +13,7 @@ final class LayerWriter {
   /** Receives the values of all layers of one checkpoint. */
   interface Output {
     /** Returns whether it has written {@code value}, which it omits if the layer is lost. */
-    boolean tryPutValue(Layer layer, byte[] layerKey, byte[] value);
+    boolean tryPutValue(Layer layer, byte[] layerKey, byte[] value, boolean isStored);
   }
 
   private final Store store;
@@ -64,10 +64,15 @@ final class LayerWriter {
     return null;
   }
 
-  /** Writes the stamped {@code value}. {@link #findValue} sees it only if it {@code isReread}. */
-  void putValue(Layer layer, byte[] storeKey, byte[] value, boolean isReread) {
+  /**
+   * Writes the stamped {@code value}. {@link #findValue} sees it only if it {@code isReread}.
+   *
+   * @param isStored whether it was read from the last checkpoint, so that no limit of the loop has
+   *     counted it
+   */
+  void putValue(Layer layer, byte[] storeKey, byte[] value, boolean isReread, boolean isStored) {
     byte[] layerKey = layer.encodeKey(storeKey);
-    if (!output.tryPutValue(layer, layerKey, value)) {
+    if (!output.tryPutValue(layer, layerKey, value, isStored)) {
       return;
     }
     addedBytes[layer.partition()] += storeKey.length - StoreKeys.DATA_HEADER_BYTES + value.length;

@@ -41,7 +41,7 @@ record PartitionMover(int partition, long timestamp, byte[] cursor) {
           && (partition >= StoreKeys.FIRST_LAYER_PARTITION
               || !hasOtherCopy(rawStore, entry.getKey(), expiryMask)
               || Arrays.equals(store.get(entry.getKey()), entry.getValue()))) {
-        writer.putValue(target, entry.getKey(), entry.getValue(), false);
+        writer.putValue(target, entry.getKey(), entry.getValue(), false, true);
       }
     }
     return nextCursor == null ? null : new PartitionMover(partition, timestamp, nextCursor);

@@ -63,7 +63,7 @@ public final class SnapshotLayers {
     }
 
     @Override
-    public boolean tryPutValue(Layer layer, byte[] layerKey, byte[] value) {
+    public boolean tryPutValue(Layer layer, byte[] layerKey, byte[] value, boolean isStored) {
       // A late add may change a counter, and a replay of the log must not repeat that.
       if (value.length <= MAX_COUNTER_BYTES || StoredValues.getKind(value).isStriped()) {
         writer.put(layerKey, value);
@@ -73,9 +73,14 @@ public final class SnapshotLayers {
         lostTimestamp.accumulateAndGet(layer.timestamp(), Math::max);
         return false;
       }
-      reservePartition(layer);
-      // It stays right if a crash makes the replica replay its log.
-      writer.putSeparately(layerKey, value);
+      if (isStored) {
+        reservePartition(layer);
+        // It is the key's oldest value in this checkpoint, so it stays right if a crash makes the
+        // replica replay its log.
+        writer.putSeparately(layerKey, value);
+      } else {
+        writer.put(layerKey, value);
+      }
       return true;
     }
 
@@ -309,8 +314,13 @@ public final class SnapshotLayers {
   }
 
   private void dropLayer(Layer dropped) {
-    layers.set(layers.indexOf(dropped), dropped.markDropped());
-    layers.removeIf(layer -> layer.isDropped() && layer.timestamp() >= maxTimestamp);
+    if (dropped.timestamp() < maxTimestamp) {
+      layers.set(layers.indexOf(dropped), dropped.markDropped());
+    } else {
+      // No write has passed it since the last checkpoint, but a crashed one may have left values.
+      layers.remove(dropped);
+      layers.add(0, Layer.createReservation(dropped.partition()));
+    }
     hasUnstoredState = true;
     updateTimestamps();
   }
@@ -385,7 +395,7 @@ public final class SnapshotLayers {
     NavigableMap<Integer, List<Layer>> layersBySlot = forkedLayers;
     changes = new KeyChanges(passedTimestamp);
     forkedLayers = new TreeMap<>();
-    // A layer is removed only by a checkpoint, or before any write has passed it.
+    // A layer is removed only by a checkpoint.
     if (layers.isEmpty() && !hasUnstoredState) {
       return keyBatch;
     }

@@ -114,6 +114,43 @@ class SnapshotLayersTest {
     checkSnapshots();
   }
 
+  @Test
+  void crashLeavesNoLaterValueOfAKeyWithoutItsEarlierOne() {
+    Key key = Key.of("session");
+    applyCommit(++now, new Write.Put(key, new byte[] {'1'}, 86_400_000));
+    long first = now + SECOND;
+    addSnapshot(first);
+    addSnapshot(first + SECOND);
+    writeCheckpoint(writer -> {});
+    Write replacement = new Write.Put(key, new byte[200], 0);
+    applyCommand(createPrepare(first + 1, replacement, shardId));
+    applyCommand(createPrepare(first + SECOND + 1, new Write.Delete(key), shardId));
+
+    crashBeforeAtomicBatch();
+
+    applyCommit(first + 1, replacement);
+    applyCommit(first + SECOND + 1, new Write.Delete(key));
+    now = first + 3 * MAX_DELAY_MICROS;
+    checkSnapshots();
+  }
+
+  @Test
+  void valuesThatACrashLeftInADroppedLayerReachNoLaterSnapshot() {
+    List<Key> keys = putDocuments(20);
+    startSnapshot(false);
+    writeCheckpoint(writer -> {});
+    keys.forEach(key -> applyCommand(createPrepare(++now, new Write.Delete(key), shardId)));
+    crashBeforeAtomicBatch();
+
+    entries.clear();
+    applyCatalog();
+    keys.forEach(key -> applyCommit(++now, new Write.Delete(key)));
+    startSnapshot(false);
+
+    checkSnapshots();
+    assertThat(countLayerValues()).isZero();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "false, 4, false",
