@@ -2,8 +2,10 @@ package io.probekv.backup;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds the heap of all of a server's backup work: a quarter for the threads that process objects,
@@ -30,12 +32,13 @@ final class HeapBudget {
 
   private final int maxThreadCount;
   private final Semaphore threadPermits;
-  private final Semaphore continuousBackupPermits;
+  private final int maxContinuousBackupCount;
+  private final Set<Thread> continuousBackupThreads = new HashSet<>();
 
   HeapBudget(long heapBytes) {
     maxThreadCount = countPermits(heapBytes, THREAD_BYTES);
     threadPermits = new Semaphore(maxThreadCount, /* fair= */ true);
-    continuousBackupPermits = new Semaphore(countPermits(heapBytes, CONTINUOUS_BACKUP_BYTES));
+    maxContinuousBackupCount = countPermits(heapBytes, CONTINUOUS_BACKUP_BYTES);
   }
 
   private static int countPermits(long heapBytes, long permitBytes) {
@@ -62,18 +65,16 @@ final class HeapBudget {
   }
 
   /**
-   * Waits until the server can coordinate one more continuous backup, or {@code job} is stopped.
+   * Admits as many of {@code jobs} as fit, in their order, so that every coordinator runs the same
+   * ones. A job keeps its share until its thread ends.
    */
-  void admitContinuousBackup(JobContext job) throws InterruptedException, InterruptedIOException {
-    while (!continuousBackupPermits.tryAcquire(1, TimeUnit.SECONDS)) {
-      job.requireRunning();
-      job.getMessages()
-          .println(
-              "Waiting for memory: the coordinator's heap allows no further continuous backup");
+  synchronized void admitContinuousBackups(List<RunningJob> jobs) {
+    continuousBackupThreads.removeIf(thread -> !thread.isAlive());
+    for (RunningJob job : jobs) {
+      if (continuousBackupThreads.size() < maxContinuousBackupCount && job.thread().isAlive()) {
+        continuousBackupThreads.add(job.thread());
+        job.context().admit();
+      }
     }
-  }
-
-  void releaseContinuousBackup() {
-    continuousBackupPermits.release();
   }
 }

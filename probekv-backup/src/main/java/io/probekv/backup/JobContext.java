@@ -6,6 +6,8 @@ import java.io.InterruptedIOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JobContext {
   private final PrintWriter messages = new PrintWriter(new LastLineWriter(), true);
+  private final CountDownLatch admission = new CountDownLatch(1);
   private volatile String lastMessage = "";
   private volatile LongSupplier getSavedTimestamp = () -> 0;
   private volatile BackupJob.@Nullable Status result;
@@ -39,6 +42,21 @@ final class JobContext {
 
   void setResult(BackupJob.State state, String message) {
     result = new BackupJob.Status(state, message, getSavedTimestamp.getAsLong());
+  }
+
+  void admit() {
+    admission.countDown();
+  }
+
+  /**
+   * Waits until the {@link HeapBudget} admits this continuous backup, or throws once it is stopped.
+   */
+  void awaitAdmission() throws InterruptedException, InterruptedIOException {
+    while (!admission.await(1, TimeUnit.SECONDS)) {
+      requireRunning();
+      messages.println(
+          "Waiting for memory: the coordinator's heap allows no further continuous backup");
+    }
   }
 
   void requestStop() {

@@ -82,12 +82,8 @@ final class ObjectBackupJob implements RestoreRun.Source {
         return switch (job.spec().kind()) {
           case BACKUP -> writeBackup();
           case CONTINUOUS_BACKUP -> {
-            server.heap().admitContinuousBackup(context);
-            try {
-              yield writeContinuousBackup();
-            } finally {
-              server.heap().releaseContinuousBackup();
-            }
+            context.awaitAdmission();
+            yield writeContinuousBackup();
           }
           case RESTORE ->
               new RestoreRun(client, server.createClientOptions(), job.spec().restore(), job.id())

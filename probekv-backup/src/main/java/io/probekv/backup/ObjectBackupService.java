@@ -31,8 +31,6 @@ public final class ObjectBackupService implements BackupService {
     }
   }
 
-  private record RunningJob(JobContext context, Thread thread) {}
-
   private final ServerAccess server;
   private final Map<Long, RunningJob> jobsById = new HashMap<>();
   private final Map<RangeTask, RangeWorker> workersByTask = new HashMap<>();
@@ -56,6 +54,13 @@ public final class ObjectBackupService implements BackupService {
         Objects.requireNonNull(jobsById.remove(id)).thread().interrupt();
       }
     }
+    server
+        .heap()
+        .admitContinuousBackups(
+            jobs.stream()
+                .filter(job -> job.spec().kind() == BackupJob.Kind.CONTINUOUS_BACKUP)
+                .map(job -> Objects.requireNonNull(jobsById.get(job.id())))
+                .toList());
     List.copyOf(workersByTask.entrySet()).stream()
         .filter(entry -> entry.getValue().isAbandoned())
         .forEach(entry -> stopWorker(entry.getKey()));

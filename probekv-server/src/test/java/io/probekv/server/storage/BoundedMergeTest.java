@@ -29,6 +29,8 @@ final class BoundedMergeTest {
   private static final long LIVE_BYTES = (long) KEY_COUNT * VALUE_BYTES;
   private static final int LAST_LEVEL = RocksOptions.LEVEL_COUNT - 1;
 
+  private int stepsPerCheck = 16;
+
   @TempDir Path root;
   private final StoreModel model = new StoreModel();
   private final SplittableRandom random = new SplittableRandom(1);
@@ -135,6 +137,7 @@ final class BoundedMergeTest {
           });
     }
 
+    stepsPerCheck = 1;
     mergeRuns(RunMerge.ALL_KEYS, null, sumSizes() / 5);
 
     assertThat(listRuns()).extracting(SortedRun::level).containsExactly(LAST_LEVEL);
@@ -150,7 +153,7 @@ final class BoundedMergeTest {
     for (int stepCount = 0; ; stepCount++) {
       MergePlanner planner = createPlanner(diskBytes);
       MergeStep step = merge.planStep(planner, database.getLatestSequence());
-      if (step == null || stepCount % 16 == 0) {
+      if (step == null || stepCount % stepsPerCheck == 0) {
         try (StoreView view = database.openView()) {
           model.assertMatches(view);
         }
