@@ -13,3 +13,6 @@
 **Tests.** `ObjectBackupTest.interruptedOrRepeatedStartKeepsTheLeaseOfItsJob`.
 
 **Original script.** backup/deposed-coordinator-ends-lease showed the bug before the fix, and holds after it.
+
+**A regression of the first fix.** A model tester filled the cluster's 32 snapshots, and repeated the refused `backup --continuous s3://`. Each attempt kept a lease for an hour, and 64 of them refused
+every backup (`backup/refused-s3-backup-leaks-lease`). The cluster's `ERR` ended the job but did not count as final. Both decisions now use `ObjectBackupJob.isRefusal`. The test's last assertion failed before.

@@ -96,7 +96,7 @@ final class ObjectBackupJob implements RestoreRun.Source {
           }
         };
       } catch (ProbeKvException | RequestFailedException e) {
-        if (e instanceof ProbeKvException failure && failure.getCode() == ErrorCode.ERR) {
+        if (isRefusal(e)) {
           throw e;
         }
         context.requireRunning();
@@ -104,6 +104,11 @@ final class ObjectBackupJob implements RestoreRun.Source {
         Thread.sleep(1000);
       }
     }
+  }
+
+  /** Returns whether the cluster would answer a repeat alike, so that the job fails. */
+  static boolean isRefusal(Exception failure) {
+    return failure instanceof ProbeKvException reply && reply.getCode() == ErrorCode.ERR;
   }
 
   private void requireSettings() {

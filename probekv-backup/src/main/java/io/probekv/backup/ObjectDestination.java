@@ -67,6 +67,7 @@ final class ObjectDestination extends BackupDestination {
   @Override
   boolean isFinalFailure(Exception failure) {
     return failure instanceof IllegalStateException
+        || (ObjectBackupJob.isRefusal(failure) && !Thread.currentThread().isInterrupted())
         || (failure instanceof IOException && !(failure instanceof InterruptedIOException));
   }
 
