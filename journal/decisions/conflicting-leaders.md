@@ -18,4 +18,8 @@ Its recovery requests carry the conflict to the other members. All disks then co
 
 **Limits.** Until the two sides meet, nothing can notice the conflict. It is missed if either side has since seen 16 later leaders, or if 1.2.0 has stored the term.
 
+A model tester showed two more. A trusted old disk more often makes the logs differ with one leader in each term (`upgrade/diverged-follower-is-not-detected`). The follower then drops every append,
+and stays "catching up". The tester's idea was to treat an entry of a higher term at a committed index as proof. That is wrong: an entry of term 2 can be committed in term 4 while a deposed leader
+still sends its entry of term 3. And `accept-loss` describes a conflict as lost disks (`upgrade/conflict-listing-understates-loss`). Both are open.
+
 **Test.** `ConflictingLeadersTest`.

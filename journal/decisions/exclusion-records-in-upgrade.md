@@ -20,6 +20,10 @@ with an empty disk relies on it, and recovers from the holder alone. So an upgra
 | Let `trust-disk` release the author, and store that | This is how 1.2.0 [loses a commit](../bugs/bypassed-holder-loses-commits.md). The command is refused instead. The exit is to start the holder, even on an empty directory. |
 | Confirm a revocation only after the recovery, as 1.2.0 does | The first draft. Two upgraded authors usually hold each other's records, and would wait for each other for good. A replica now confirms once it has caught up. |
 
+**A case that this missed.** A model tester rebooted two such authors while the third voter was down (`upgrade/mutual-records-refuse-trust-disk`). Neither could catch up without `trust-disk`,
+which both refused, and `status` advised erasing the other's intact disk. Now a holder blocks that command only if it has not answered, or if the author has already caught up.
+The author still waits for the revocation. `ExclusionUpgradeTest.trustedAuthors...` failed before.
+
 **Cost.** A replica that starts with its own record waits for the holder, and for up to a second more while the third voter is down. A bound author of 1.2.0 cannot revoke
 at upgraded witnesses, so it waits for its holder. Replicas that all run 1.2.0 keep that release's bugs.
 

@@ -109,6 +109,30 @@ final class ExclusionUpgradeTest {
   }
 
   @Test
+  void trustedAuthorsThatHoldEachOthersRecordsResumeWithoutTheThirdVoter() {
+    Runnable allowRevocations = blockRevocations();
+    List<Runnable> listings =
+        List.of(rebootWithRecord(author, holder.id), rebootWithRecord(holder, author.id));
+    checkAuthorWaits();
+    listings.forEach(Runnable::run);
+    leader.killProcess();
+    for (RaftServer server : List.of(author, holder)) {
+      server.losePower();
+      server.startProcess();
+    }
+    allowRevocations.run();
+    cluster.runForMs(5000);
+
+    for (RaftServer server : List.of(author, holder)) {
+      assertThat(server.findStatus().waitReason()).contains("servers [1] have not answered");
+      assertThat(server.trustDisk().groupIds()).containsExactly(GROUP_ID);
+      cluster.runForMs(2000);
+      assertThat(server.findStatus().waitReason()).doesNotContain("empty");
+    }
+    cluster.commitValue();
+  }
+
+  @Test
   void recordEndsWithTheRemovalOfItsHolder() {
     cluster.addVoter(4);
     blockRevocations();

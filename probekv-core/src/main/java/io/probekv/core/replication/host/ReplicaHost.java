@@ -214,7 +214,7 @@ public final class ReplicaHost {
           for (Replica replica : host.table.getReplicas()) {
             Recovery recovery = replica.getRecovery();
             if (recovery != null) {
-              boolean resumes = recovery.listAwaitedHolders().isEmpty() && recovery.tryTrustDisk();
+              boolean resumes = recovery.tryTrustDisk();
               (resumes ? resumedIds : refusedIds).add(replica.groupId);
             }
           }
