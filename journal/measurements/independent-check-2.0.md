@@ -89,7 +89,7 @@ A scenario that holds says little unless it can fail. So those of the late fixes
 
 ## Not covered
 
-- A real power loss. The model intercepts `fsync` and `fdatasync`, assumes that the disk honours them, and takes the `clock` file as always synced. The [undetectable faults](../../docs/known-issues.md) were not run.
+- A real power loss. The model intercepts `fsync` and `fdatasync`, assumes that the disk honours them, and takes the `clock` file as always synced. The [undetectable faults](../../README.md#known-issues) were not run.
 - More than six servers, several machines, links with over 40 ms, stores above 700 MiB, and runs above five minutes. Each rare fault ran only a few times.
 - Latency, goodput and the limits of overload. The 2 s of deadlock detection were checked only on loopback.
 - Upgrades and mixed releases, apart from `unmigrated-counter`; CI has those. Full disks, and other cases of `accept-loss`.
