@@ -123,7 +123,11 @@ public final class StandbySimulation {
     runFaults(simulator.getRandom().nextInt(6, 24));
 
     PrimaryState primaryState = simulator.drawElement(List.of(PrimaryState.values()));
-    StandbyStatus status = promoteStandby(primaryState);
+    PromotionMode mode =
+        primaryState.isLost() || simulator.drawBoolean(0.5)
+            ? PromotionMode.ALLOW_LOSS
+            : PromotionMode.LOSSLESS;
+    StandbyStatus status = promoteStandby(primaryState, mode);
     reads.stop();
     endFaults();
     Map<Key, byte[]> values = clients.awaitResult(reads.scanKeys(TransactionOptions.READ_ONLY));
@@ -137,13 +141,17 @@ public final class StandbySimulation {
         .isNull();
     long lostCount = commits.stream().filter(commit -> commit.timestamp() > timestamp).count();
     assertThat(lostCount == 0 || !status.lossless()).as("no loss was reported").isTrue();
-    assertThat(status.lossless() || primaryState.isLost()).as("nothing is lost").isTrue();
+    boolean mayLoseCommits =
+        primaryState.isLost()
+            || (primaryState == PrimaryState.FAULTY && mode == PromotionMode.ALLOW_LOSS);
+    assertThat(status.lossless() || mayLoseCommits).as("nothing is lost").isTrue();
     reads.checkReads(commits, coverage);
     EndChecks checks = new EndChecks(standby);
     standby.waitUntilResolved(
         "replicas differ", 30_000, () -> checks.findDivergence(values.keySet()));
     checkRoles();
-    coverage.addCount("promotions " + primaryState + (status.lossless() ? ", lossless" : ""), 1);
+    coverage.addCount(
+        "promotions " + primaryState + ", " + mode + (status.lossless() ? ", lossless" : ""), 1);
     coverage.addCount("commits on the primary", commits.size());
     coverage.addCount("commits after the promotion's timestamp", lostCount);
   }
@@ -175,7 +183,7 @@ public final class StandbySimulation {
     standby.waitUntilHealthy();
   }
 
-  private StandbyStatus promoteStandby(PrimaryState primaryState) {
+  private StandbyStatus promoteStandby(PrimaryState primaryState, PromotionMode mode) {
     if (primaryState != PrimaryState.FAULTY || fetchStatusOrNull(StandbyStatus::lagMs) == null) {
       endFaults();
       awaitStatus("the standby lags", status -> status.lagMs() != null && status.lagMs() < 1000);
@@ -196,13 +204,8 @@ public final class StandbySimulation {
       assertThat(runPromotion(PromotionMode.LOSSLESS, primaryState))
           .as("a promotion without the primary")
           .isCompletedExceptionally();
-      return clients.awaitResult(runPromotion(PromotionMode.ALLOW_LOSS, primaryState));
     }
     long startMs = simulator.getNowMs();
-    PromotionMode mode =
-        primaryState != PrimaryState.FAULTY && simulator.drawBoolean(0.5)
-            ? PromotionMode.ALLOW_LOSS
-            : PromotionMode.LOSSLESS;
     while (true) {
       CompletableFuture<StandbyStatus> promotion = runPromotion(mode, primaryState);
       // A long fault cancels the promotion or outlasts the command, which the operator then
