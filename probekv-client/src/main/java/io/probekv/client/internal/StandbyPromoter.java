@@ -6,8 +6,12 @@ import io.probekv.protocol.control.ShardResult;
 import io.probekv.protocol.control.StandbyControl;
 import io.probekv.protocol.control.StandbyRequest;
 import io.probekv.protocol.control.WriteMode;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Requests a standby's promotion, and waits for its outcome. */
 final class StandbyPromoter {
@@ -24,7 +28,49 @@ final class StandbyPromoter {
   CompletableFuture<StandbyStatus> promote(PromotionMode mode) {
     return calls
         .fetchState()
-        .thenCompose(state -> requestPromotion(state, mode))
+        .thenCompose(
+            state ->
+                state.standby() == null && mode == PromotionMode.NO_FENCE
+                    ? promoteOtherShards().thenApply(unused -> StandbyStatus.of(state))
+                    : runPromotion(state, mode));
+  }
+
+  /** An accepted loss can remove the first shard's control, without which no driver runs. */
+  private CompletableFuture<?> promoteOtherShards() {
+    return shards
+        .sendToAll(new ShardRequest.GetState(), StandbyCalls.TIMEOUT)
+        .thenCompose(
+            results -> {
+              StandbyControl latest = findLatestControl(results);
+              if (latest.isCopying()) {
+                throw new IllegalStateException(
+                    "the standby cannot be promoted, because its first copy is incomplete");
+              }
+              return makeWritable(
+                  latest.withProgress(
+                      latest.plan(),
+                      latest.progress().withPhase(StandbyControl.Phase.DETACHED),
+                      latest.rounds().abortOpen()));
+            });
+  }
+
+  /** Considers only the controls of the standby whose write mode some shard has. */
+  private static StandbyControl findLatestControl(List<ShardResult> results) {
+    Set<Long> standbyIds =
+        results.stream()
+            .map(ShardResult::mode)
+            .filter(mode -> mode.kind() == WriteMode.Kind.STANDBY)
+            .map(WriteMode::ownerId)
+            .collect(Collectors.toSet());
+    return results.stream()
+        .flatMap(result -> Stream.ofNullable(result.standby()))
+        .filter(control -> standbyIds.contains(control.id()))
+        .reduce((first, second) -> second.supersedes(first) ? second : first)
+        .orElseThrow(() -> new IllegalStateException("the cluster is not a standby"));
+  }
+
+  private CompletableFuture<StandbyStatus> runPromotion(ShardResult initial, PromotionMode mode) {
+    return requestPromotion(initial, mode)
         .thenCompose(
             requested ->
                 calls.awaitState(
@@ -66,7 +112,7 @@ final class StandbyPromoter {
         && promotion.state() == StandbyControl.Promotion.State.RUNNING
         && !promotion.failure().isEmpty()) {
       throw new IllegalStateException(
-          "the cluster was promoted earlier and accepts writes, but " + promotion.failure());
+          "the cluster has been promoted and accepts writes, but " + promotion.failure());
     }
     if (mode == PromotionMode.LOSSLESS && !status.lossless()) {
       throw new IllegalStateException(

@@ -88,7 +88,7 @@ public record StandbyControl(
       /** The primary may still have its fence. */
       CANCELLING,
       CANCELLED,
-      /** It has succeeded, and a repeated command waits for a new check of its fence. */
+      /** It has succeeded, and a command waits for a new check of its fence. */
       CHECKING
     }
   }
@@ -254,7 +254,7 @@ public record StandbyControl(
             new Promotion(cancelled.number(), Promotion.State.CANCELLED, cancelled.failure())));
   }
 
-  /** Returns the next version of a promoted control. It never sets the fence again. */
+  /** Returns the next version, which is promoted and never sets the fence again. */
   public StandbyControl startFenceCheck() {
     return replaceFenceCheck(Promotion.State.CHECKING, "", progress.withPhase(Phase.PROMOTED));
   }

@@ -170,6 +170,7 @@ final class RoundDriver extends StandbyWorker {
   /** Returns null if nothing is to be done. */
   private @Nullable StandbyControl computeNextControl(StandbyControl control) {
     StandbyControl.Settings settings = control.settings();
+    requireOwnEpoch(control);
     if (sourceTasks.hasVerifiedSource(settings.proposedSource())) {
       return control.withSettings(settings.withSource(settings.proposedSource(), ""));
     }
@@ -178,6 +179,10 @@ final class RoundDriver extends StandbyWorker {
     StandbyControl.Progress previous = control.progress();
     boolean isLossless = promotion.isLossless();
     boolean promotes = !control.isPromoted() && promotion.canPromote(control, isLossless);
+    if (promotes && isLossless && control.fencesSource() && settings.promotion() != null) {
+      // An unfence can fall between the last check and the commit of this control.
+      return control.startFenceCheck();
+    }
     StandbyControl.Progress progress =
         new StandbyControl.Progress(
             previous.phase(),
@@ -195,6 +200,16 @@ final class RoundDriver extends StandbyWorker {
             || progress.countCopiedRanges() != previous.countCopiedRanges()
             || progress.fenceTimestamp() != previous.fenceTimestamp();
     return isChanged ? control.withProgress(plan, progress.withPhase(phase), rounds) : null;
+  }
+
+  /** After an accepted loss, only a promotion without a fence can proceed. */
+  private void requireOwnEpoch(StandbyControl control) {
+    if (control.plan() != null
+        && transport.getEpochId() != control.getPlan().ownEpochId()
+        && !control.isPromoted()
+        && control.settings().goal() != StandbyControl.Goal.PROMOTE_WITHOUT_FENCE) {
+      throw new StandbyBrokenException("the standby has accepted a loss");
+    }
   }
 
   private List<Integer> mergeCopiedCounts(
@@ -236,9 +251,6 @@ final class RoundDriver extends StandbyWorker {
 
   private StandbyControl.Rounds openRoundIfDue(StandbyControl control) {
     StandbyControl.Rounds rounds = control.rounds();
-    if (transport.getEpochId() != control.getPlan().ownEpochId()) {
-      throw new StandbyBrokenException("the standby has accepted a loss");
-    }
     long stagedTimestamp =
         IntStream.range(0, control.getPlan().pullerSlots().size())
             .mapToLong(index -> getReported(index, StandbyRequest.Report::stagedTimestamp))

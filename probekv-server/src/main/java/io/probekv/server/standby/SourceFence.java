@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * owner id, because an owner that has been unfenced cannot fence again.
  */
 final class SourceFence {
-  /** An older check does not show that the primary is fenced now. */
+  /**
+   * A check is valid for this long after its start, plus the duration of the previous call, which
+   * estimates the round trip. It only makes an unfence cancel the promotion: the report of no loss
+   * rests on another check, which starts after the promotion's commit.
+   */
   private static final long MAX_CHECK_AGE_MICROS = 1_000_000;
 
   private final StandbyWorker worker;
@@ -27,6 +31,7 @@ final class SourceFence {
   private long fenceTimestamp;
   private boolean hasAllCommits;
   private long checkExpiryMicros = Long.MIN_VALUE;
+  private long roundTripMicros;
   private @Nullable String refusal;
 
   SourceFence(StandbyWorker worker, long ownerId) {
@@ -81,6 +86,7 @@ final class SourceFence {
     }
     boolean isCheck = fenceTimestamp != 0 || control.progress().fenceTimestamp() != 0;
     boolean isFinalCheck = hasAllCommits;
+    long startMicros = worker.transport.getNowMicros();
     fencing.startIfDue(
         SourceTask.RETRY_INTERVAL_MICROS,
         createCall(isCheck ? new ShardRequest.GetState() : createSetting(WriteMode.Kind.FENCED)),
@@ -90,13 +96,18 @@ final class SourceFence {
           if (!isCheck) {
             fenceTimestamp = results.stream().mapToLong(ShardResult::timestamp).max().orElseThrow();
           } else if (isFinalCheck) {
-            checkExpiryMicros = worker.transport.getNowMicros() + MAX_CHECK_AGE_MICROS;
+            checkExpiryMicros = startMicros + roundTripMicros + MAX_CHECK_AGE_MICROS;
           }
+          roundTripMicros = worker.transport.getNowMicros() - startMicros;
         });
   }
 
   /** Also disables this fence's delayed requests, and lifts the fences of earlier promotions. */
   void liftFence() {
+    // A later promotion may have succeeded, and not yet replaced this fence.
+    if (!worker.hasCurrentControl()) {
+      return;
+    }
     lifting.startUnlessDone(
         createCall(createSetting(WriteMode.Kind.READ_WRITE)),
         results -> {
@@ -135,13 +146,14 @@ final class SourceFence {
     for (ShardResult result : results) {
       WriteMode mode = result.mode();
       boolean isFenced = mode.kind() == WriteMode.Kind.FENCED;
-      if (isFenced && (mode.ownerId() == ownerId || (isPromoted && !isCheck))) {
+      if (isFenced && mode.ownerId() == ownerId) {
         continue;
       }
-      if (isCheck || !mode.isRestricted()) {
-        refusal = "the primary was unfenced";
-      } else if (isFenced && !hasEarlierOwner(mode)) {
+      // A promoted standby replaces every other fence, because that fence's owner can lift it.
+      if (isFenced && !hasEarlierOwner(mode) && (isCheck || !isPromoted)) {
         refusal = "another standby has fenced the primary, and may accept writes";
+      } else if (isCheck || !mode.isRestricted()) {
+        refusal = "the primary was unfenced";
       } else {
         replacedOwnerId = mode.ownerId();
       }

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.probekv.client.feed.FeedOptions;
 import io.probekv.client.feed.Subscription;
+import io.probekv.client.internal.ShardControl;
 import io.probekv.client.internal.StandbyAdmin;
 import io.probekv.client.internal.StandbyAdmin.PromotionMode;
 import io.probekv.client.internal.StandbyStatus;
 import io.probekv.protocol.Key;
 import io.probekv.protocol.Write;
+import io.probekv.protocol.control.ShardRequest;
+import io.probekv.protocol.control.StandbyControl;
 import io.probekv.protocol.control.WriteMode;
 import io.probekv.sim.cluster.LossOperator;
 import io.probekv.sim.cluster.SimServer;
@@ -22,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Promotions with a poor link, an unreachable primary, or a fence that does not hold. */
 final class StandbyPromotionTest extends StandbyFixture {
@@ -133,6 +137,63 @@ final class StandbyPromotionTest extends StandbyFixture {
     assertThatThrownBy(() -> commitWrite(primaryClient, INCREMENT)).hasMessageContaining("fenced");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fenceOfAPromotionWithALossOutlastsTheLiftingOfAnEarlierFence(boolean isOfAnotherStandby) {
+    long earlierOwnerId = RESTORE_OWNER_ID;
+    if (isOfAnotherStandby) {
+      setPrimaryMode(WriteMode.Kind.FENCED);
+      primary.getServers().forEach(SimServer::kill);
+    } else {
+      CompletableFuture<StandbyStatus> promotion = startFencedPromotion(PromotionMode.LOSSLESS);
+      earlierOwnerId = getControl().getFenceOwnerId();
+      primary.getServers().forEach(SimServer::kill);
+      assertCancelled(promotion, "the primary is unreachable");
+    }
+    clients.awaitResult(admin.promote(PromotionMode.ALLOW_LOSS));
+    primary.getServers().forEach(SimServer::start);
+    simulator.runForMs(15_000);
+    assertThat(fetchStatus().sourceFenced()).isTrue();
+
+    ShardRequest lifting =
+        new ShardRequest.SetWriteMode(WriteMode.of(WriteMode.Kind.READ_WRITE, earlierOwnerId), 0);
+    clients.awaitResult(ShardControl.of(primaryClient).sendToAll(lifting, Duration.ofSeconds(10)));
+
+    assertThatThrownBy(() -> commitWrite(primaryClient, INCREMENT)).hasMessageContaining("fenced");
+  }
+
+  /** With some of the delays, the last check is in flight when the standby is paused. */
+  @ParameterizedTest
+  @ValueSource(ints = {30, 45, 60})
+  void unfenceDuringADelayedCheckCancelsThePromotion(int delayMs) {
+    CompletableFuture<StandbyStatus> promotion = startFencedPromotion(PromotionMode.LOSSLESS);
+    simulator.runUntil("the last commit", 5000, () -> getControl().hasAllCommits());
+    simulator.runForMs(delayMs);
+    standby.getServers().forEach(server -> server.getProcess().pause());
+    simulator.runForMs(3000);
+    clients.awaitResult(new StandbyAdmin(primaryClient, status -> {}).unfence());
+    commitWrite(primaryClient, INCREMENT);
+    standby.getServers().forEach(server -> server.getProcess().resume());
+
+    assertCancelled(promotion, "the primary was unfenced");
+
+    assertFollowsAndCanBePromoted();
+  }
+
+  @Test
+  void promotionIsLosslessOnlyIfTheFenceHoldsAfterItsCommit() {
+    CompletableFuture<StandbyStatus> promotion = startFencedPromotion(PromotionMode.LOSSLESS);
+    simulator.runUntil("the promotion's commit", 5000, () -> getControl().isPromoted());
+    link.interruptLink(2000);
+    clients.awaitResult(new StandbyAdmin(primaryClient, status -> {}).unfence());
+
+    assertThatThrownBy(() -> clients.awaitResult(promotion))
+        .hasMessageContaining("accepts writes, but the primary was unfenced");
+    assertThat(fetchStatus())
+        .returns(false, StandbyStatus::lossless)
+        .returns(false, StandbyStatus::sourceFenced);
+  }
+
   @Test
   void standbyShardWithoutAQuorumCancelsThePromotionAndLiftsTheFence() {
     CompletableFuture<StandbyStatus> promotion = startFencedPromotion(PromotionMode.LOSSLESS);
@@ -205,13 +266,40 @@ final class StandbyPromotionTest extends StandbyFixture {
     commitWrite(standbyClient, new Write.Delete(standby.findKey(2, "key")));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void everyShardAcceptsWritesAfterOneWasEmptied(int shardId) {
+    standby.allowDiscardedStates();
+    List<SimServer> replicas =
+        standby.getServers().stream().filter(server -> server.findStatus(shardId) != null).toList();
+    for (SimServer server : replicas) {
+      server.cutPower();
+      server.getDisk().wipe();
+    }
+    replicas.forEach(SimServer::start);
+    for (int i = 0; i < 2; i++) {
+      simulator.runForMs(10_000);
+      new LossOperator(standby).acceptLosses(groupId -> true);
+    }
+    simulator.runForMs(10_000);
+    if (shardId != 1) {
+      assertThat(fetchStatus().state()).isEqualTo(StandbyStatus.State.BROKEN);
+    }
+
+    clients.awaitResult(admin.promote(PromotionMode.NO_FENCE));
+
+    commitWrite(standbyClient, new Write.Delete(standby.findKey(1, "key")));
+    commitWrite(standbyClient, new Write.Delete(standby.findKey(2, "key")));
+  }
+
   private CompletableFuture<StandbyStatus> startFencedPromotion(PromotionMode mode) {
     CompletableFuture<StandbyStatus> promotion = admin.promote(mode);
-    simulator.runUntil(
-        "the fence",
-        5000,
-        () -> standby.getLeader(1).getShard(1).findStandby().progress().fenceTimestamp() != 0);
+    simulator.runUntil("the fence", 5000, () -> getControl().progress().fenceTimestamp() != 0);
     return promotion;
+  }
+
+  private StandbyControl getControl() {
+    return Objects.requireNonNull(standby.getLeader(1).getShard(1).findStandby());
   }
 
   private void assertCancelled(CompletableFuture<StandbyStatus> promotion, String expectedCause) {

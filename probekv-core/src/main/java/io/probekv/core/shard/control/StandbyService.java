@@ -41,6 +41,12 @@ final class StandbyService {
     StandbyControl current =
         control != null && control.id() == request.standbyId() ? control : null;
     if (current == null && !isStandby(request.standbyId())) {
+      // An accepted loss can remove a shard from the standby. It must not block a broadcast, and
+      // its result has no vote. Workers would adopt the first shard's control of another standby.
+      if (request instanceof StandbyRequest.Sync && (control == null || !isFirstShard())) {
+        context.replica.confirmLeadership(onDone);
+        return;
+      }
       throw createError("is not part of this standby: " + gate.getMode().describeCluster());
     }
     if (request instanceof StandbyRequest.Configure configure) {
