@@ -130,8 +130,12 @@ final class Compactor implements AutoCloseable {
   private volatile boolean isOverloaded;
   private volatile boolean isFreeingSpace;
 
-  /** Measuring the garbage reads the whole store, for which a full disk does not wait. */
   private boolean isGarbageUnknown = true;
+
+  /**
+   * At most the output of the last merge of all runs. A full disk trusts no estimate of the rest.
+   */
+  private long mergedBytes;
 
   private double spaceUrgency;
   private double growthFactor = drawGrowthFactor();
@@ -332,9 +336,11 @@ final class Compactor implements AutoCloseable {
     untieredRunLimit = drawUntieredRunLimit();
     garbageFraction = drawGarbageFraction();
     GarbageLedger.Mark mark = garbage.createMark();
+    long inputBytes = SortedRun.sumSizes(planner.runs());
     Runnable onComplete =
         () -> {
           isGarbageUnknown = false;
+          mergedBytes = inputBytes - garbage.sumDroppedBytesSince(mark);
           garbage.completeFullMerge(mark);
         };
     startFullMerge(
@@ -385,11 +391,12 @@ final class Compactor implements AutoCloseable {
     if (isDelayed(Purpose.GARBAGE) || totalBytes < MIN_GARBAGE_BYTES) {
       return false;
     }
-    if (isGarbageUnknown && diskSpace.isFull() && planner.runs().size() > 1) {
+    double minBytes = Math.max(MIN_GARBAGE_BYTES, MIN_MERGED_GARBAGE_FRACTION * totalBytes);
+    mergedBytes = Math.min(mergedBytes, totalBytes);
+    if (diskSpace.isFull() && planner.runs().size() > 1 && totalBytes - mergedBytes >= minBytes) {
       return true;
     }
-    boolean isWorthwhile =
-        garbageBytes >= Math.max(MIN_GARBAGE_BYTES, MIN_MERGED_GARBAGE_FRACTION * totalBytes);
+    boolean isWorthwhile = garbageBytes >= minBytes;
     if (isWorthwhile && garbageBytes >= planner.computeSpareBytes() / 2) {
       return true;
     }

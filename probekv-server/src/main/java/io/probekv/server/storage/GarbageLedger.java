@@ -60,11 +60,14 @@ final class GarbageLedger {
         pinnedReports.stream().mapToLong(Report::byteCount).sum());
   }
 
+  long sumDroppedBytesSince(Mark mark) {
+    return droppedBytes - mark.droppedBytes();
+  }
+
   /** Discards the estimates before {@code mark} and their errors, after a merge of all runs. */
   void completeFullMerge(Mark mark) {
     garbageBytes = reportedBytes - mark.reportedBytes();
-    long keptBytes =
-        Math.min(mark.pinnedBytes(), mark.garbageBytes() - (droppedBytes - mark.droppedBytes()));
+    long keptBytes = Math.min(mark.pinnedBytes(), mark.garbageBytes() - sumDroppedBytesSince(mark));
     if (keptBytes > 0) {
       deferredReports.add(new Report(mark.sequence(), keptBytes));
     }

@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
@@ -77,6 +78,24 @@ final class RunInstaller {
       }
     }
     deleteStagedFiles();
+  }
+
+  /**
+   * Must precede the opening of the store in {@code directory}. If the manifest's sync fails in an
+   * ingestion, RocksDB deletes the table's numbered name, but its record may remain. The staged
+   * file is that table, which RocksDB verifies by its unique id.
+   */
+  static void restoreIngestedTable(Path directory) throws IOException {
+    for (String name : DurableFiles.listNames(directory)) {
+      if (name.startsWith(STAGED_FILE_PREFIX)) {
+        Path stagedFile = directory.resolve(name);
+        List<LiveFileMetaData> tables = StoreFiles.listMissingTables(directory);
+        if (tables.size() == 1 && tables.get(0).size() == Files.size(stagedFile)) {
+          Files.createLink(Path.of(tables.get(0).path(), tables.get(0).fileName()), stagedFile);
+          DurableFiles.syncDirectory(directory);
+        }
+      }
+    }
   }
 
   /** Returns the batches of the run in progress, or none. */

@@ -217,6 +217,7 @@ public final class ServerStorage implements Closeable {
     if (logExists && !RocksDatabase.existsIn(state.getStorePath())) {
       throw new DamagedStorageException("the log exists but the store is missing");
     }
+    RunInstaller.restoreIngestedTable(state.getStorePath());
     StoreFiles.Manifest manifest = StoreFiles.readManifest(state.getStorePath());
     state.checkStoreId();
     if (!logExists && manifest.sequence() > 0) {

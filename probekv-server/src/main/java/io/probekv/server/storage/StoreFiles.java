@@ -50,6 +50,17 @@ final class StoreFiles {
    * table file that a truncated or missing manifest does not list.
    */
   static Manifest readManifest(Path directory) throws IOException {
+    return readManifest(directory, /* requiresTables= */ true);
+  }
+
+  /** Returns the table files that the manifest lists and {@code directory} lacks. */
+  static List<LiveFileMetaData> listMissingTables(Path directory) throws IOException {
+    return readManifest(directory, /* requiresTables= */ false).tableFiles().stream()
+        .filter(table -> !DurableFiles.exists(Path.of(table.path(), table.fileName())))
+        .toList();
+  }
+
+  private static Manifest readManifest(Path directory, boolean requiresTables) throws IOException {
     if (!RocksDatabase.existsIn(directory)) {
       try (Stream<Path> files = Files.list(directory)) {
         if (files.anyMatch(file -> file.toString().endsWith(".sst"))) {
@@ -70,7 +81,7 @@ final class StoreFiles {
       // The list is empty after an error, which only the open reports.
       try (RocksDB database =
           RocksDB.openReadOnly(
-              databaseOptions.setMaxOpenFiles(MAX_OPEN_FILES),
+              databaseOptions.setMaxOpenFiles(MAX_OPEN_FILES).setParanoidChecks(requiresTables),
               directory.toString(),
               families.isEmpty()
                   ? List.of(

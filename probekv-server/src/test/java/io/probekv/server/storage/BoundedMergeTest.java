@@ -12,6 +12,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -141,6 +144,30 @@ final class BoundedMergeTest {
     mergeRuns(RunMerge.ALL_KEYS, null, sumSizes() / 5);
 
     assertThat(listRuns()).extracting(SortedRun::level).containsExactly(LAST_LEVEL);
+  }
+
+  @Test
+  void fullDiskStartsAMergeOfGarbageThatNobodyHasReported() throws InterruptedException {
+    AtomicLong freeBytes = new AtomicLong(1L << 40);
+    DiskSpace diskSpace = new DiskSpace(() -> 1L << 40, freeBytes::get);
+    writeRun(LAST_LEVEL, 1 << 20, putEveryNth(1, 0));
+    writeRun(LAST_LEVEL - 1, 1 << 20, putEveryNth(4, 0));
+    AtomicReference<Throwable> failure = new AtomicReference<>();
+    try (Compactor compactor = new Compactor(database, diskSpace, failure::set)) {
+      compactor.addInitialGarbage(0);
+      CountDownLatch isMeasured = new CountDownLatch(1);
+      compactor.reclaimRange(new KeyRange(encodeKey(-2), encodeKey(-1)), 0, isMeasured::countDown);
+      isMeasured.await();
+
+      freeBytes.set(diskSpace.getReserveBytes() / 2);
+      diskSpace.refreshFreeBytes();
+      while (listRuns().size() > 1 && failure.get() == null) {
+        Thread.sleep(10);
+      }
+    }
+
+    assertThat(failure.get()).isNull();
+    assertThat(sumSizes()).isLessThan(LIVE_BYTES * 21 / 20);
   }
 
   private void mergeRuns(

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.LiveFileMetaData;
 
 /** The write buffer, its sorted runs and their merges, on real RocksDB. */
 @Timeout(300)
@@ -113,6 +114,40 @@ final class SortedRunsTest {
         Files.write(file.getKey(), file.getValue());
       }
       stagedFiles.clear();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stagedFileReplacesOnlyTheTableThatItsFailedIngestionDeleted(boolean isOtherTable)
+      throws Exception {
+    Path copy = copyStoreAfterSteps(COMMITTING_STEP_COUNT);
+    Map.Entry<Path, byte[]> staged = readStagedFiles(copy).entrySet().iterator().next();
+    try (RocksOptions options = new RocksOptions(MEMORY_BYTES);
+        RocksDatabase database = new RocksDatabase(copy, options, error -> {})) {
+      new RunInstaller(database);
+    }
+    Files.write(staged.getKey(), staged.getValue());
+    LiveFileMetaData table =
+        StoreFiles.readManifest(copy).tableFiles().stream()
+            .filter(file -> (file.size() != staged.getValue().length) == isOtherTable)
+            .findFirst()
+            .orElseThrow();
+    Files.delete(Path.of(table.path(), table.fileName()));
+    checkStoreIsDamaged(copy);
+
+    RunInstaller.restoreIngestedTable(copy);
+
+    if (isOtherTable) {
+      checkStoreIsDamaged(copy);
+      return;
+    }
+    try (RocksOptions options = new RocksOptions(MEMORY_BYTES);
+        RocksDatabase database = new RocksDatabase(copy, options, error -> {})) {
+      new RunInstaller(database);
+      try (StoreView view = database.openView()) {
+        buildModel(20).assertMatches(view);
+      }
     }
   }
 
@@ -287,6 +322,13 @@ final class SortedRunsTest {
       }
     }
     return copy;
+  }
+
+  private static void checkStoreIsDamaged(Path directory) {
+    try (RocksOptions options = new RocksOptions(MEMORY_BYTES)) {
+      assertThatThrownBy(() -> new RocksDatabase(directory, options, error -> {}).close())
+          .isInstanceOf(DamagedStorageException.class);
+    }
   }
 
   private static Map<Path, byte[]> readStagedFiles(Path directory) throws IOException {
