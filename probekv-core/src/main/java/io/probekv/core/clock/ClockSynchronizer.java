@@ -75,7 +75,7 @@ final class ClockSynchronizer {
    */
   private int interruptionCount;
 
-  /** Whether the server has last lost the time through a jump of its wall clock. */
+  /** Whether the wall clock has jumped since this process first had the time. */
   private boolean hasWallClockJumped;
 
   private long lastPollMs;
@@ -180,6 +180,7 @@ final class ClockSynchronizer {
 
   /** Stops using the time until another server has confirmed it. */
   void confirmTime() {
+    hasWallClockJumped |= clock.hasOffset();
     if (state != State.SET) {
       interruptionCount++;
     } else if (isSoleVoter()) {
@@ -191,7 +192,6 @@ final class ClockSynchronizer {
 
   private void loseTime(State newState) {
     state = newState;
-    hasWallClockJumped = newState == State.UNCONFIRMED;
     interruptionCount++;
     requiresAllShards = true;
     wallClockPeerId = 0;

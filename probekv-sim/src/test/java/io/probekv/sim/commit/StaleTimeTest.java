@@ -10,6 +10,7 @@ import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimServer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -202,6 +203,41 @@ final class StaleTimeTest extends TwoShardFixture {
     network.healPartitions();
     simulator.runForMs(3000);
     connectOthers.run();
+    simulator.runForMs(3000);
+
+    assertThat(readSnapshotTimestamp(survivor, secondKey) - earlierTimestamp)
+        .isBetween(1L, 15_000_000L);
+  }
+
+  @Test
+  void stepOfAllWallClocksMovesNoTimestampAfterTheRunningServersConfirmEachOther() {
+    long earlierTimestamp = readSnapshotTimestamp(survivor, secondKey);
+    long generation = recordReading(survivor).validity().generation();
+    cluster.getServers().forEach(server -> network.isolateServer(server.getId()));
+    cluster.getServers().forEach(server -> server.setClockSkewMs(HOUR_MS));
+    killServers(List.of(cluster.getServer(1)));
+    cluster.getServer(1).start();
+    simulator.runForMs(3000);
+    // Server 1 has their reports, but its proposal reaches them only once they have the time.
+    AtomicBoolean hasProposed = new AtomicBoolean();
+    Runnable deliverProposal =
+        network.addFilter(
+            envelope -> {
+              if (envelope.from() == 1
+                  && envelope.message() instanceof ClockReading reading
+                  && reading.validity() != null
+                  && reading.validity().generation() > generation) {
+                hasProposed.set(true);
+                return false;
+              }
+              return envelope.from() == 1 || envelope.to() == 1
+                  ? !hasProposed.get()
+                  : hasProposed.get();
+            });
+    network.healPartitions();
+    simulator.runForMs(3000);
+    assertThat(hasProposed).isTrue();
+    deliverProposal.run();
     simulator.runForMs(3000);
 
     assertThat(readSnapshotTimestamp(survivor, secondKey) - earlierTimestamp)
