@@ -230,7 +230,7 @@ final class StaleTimeTest extends TwoShardFixture {
                 hasProposed.set(true);
                 return false;
               }
-              return envelope.from() == 1 || envelope.to() == 1
+              return (envelope.from() == 1 || envelope.to() == 1)
                   ? !hasProposed.get()
                   : hasProposed.get();
             });
