@@ -3,9 +3,15 @@ package io.probekv.sim.stripe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.probekv.core.node.NodeSettings;
+import io.probekv.protocol.Write;
+import io.probekv.protocol.client.Reply;
 import io.probekv.protocol.peer.ShardMessage;
+import io.probekv.sim.Envelope;
 import io.probekv.sim.cluster.SimServer;
 import io.probekv.sim.cluster.SimTransaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A transaction on every stripe of a counter is recovered without its coordinator. */
@@ -52,6 +58,39 @@ final class WideCommitTest extends StripeFixture {
             + " queries");
     assertThat(queryCount[0]).isLessThan(20L * SHARD_COUNT);
     assertThat(readCounter()).isEqualTo("55");
+  }
+
+  @Test
+  void commitOfHealthyShardsIsRecoveredAlthoughManyOthersStayInDoubt() {
+    int silentShardId = 20;
+    List<Envelope> lostMessages = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .withholdMessages(
+            lostMessages,
+            envelope ->
+                envelope.message() instanceof ShardMessage.Decide
+                    || (envelope.message() instanceof ShardMessage.QueryVote query
+                        && query.shardId() == silentShardId));
+    for (int i = 0; i < 200; i++) {
+      commitOnShards(silentShardId, "blocked" + i);
+    }
+    commitOnShards(silentShardId - 1, "healthy");
+    long startMs = simulator.getNowMs();
+
+    Reply values =
+        cluster.awaitReply(beginTransaction().readForUpdate(cluster.findKey(2, "healthy")));
+
+    assertThat(SimTransaction.decodeValues(values)).containsExactly("1");
+    assertThat(simulator.getNowMs() - startMs).isLessThan(1000);
+  }
+
+  private void commitOnShards(int lastShardId, String keyName) {
+    Write[] writes =
+        IntStream.rangeClosed(1, lastShardId)
+            .mapToObj(shardId -> SimTransaction.createPut(cluster.findKey(shardId, keyName), "1"))
+            .toArray(Write[]::new);
+    assertThat(cluster.awaitReply(beginTransaction().commit(writes))).isEqualTo(OK);
   }
 
   private boolean hasPreparedTransaction() {

@@ -60,6 +60,28 @@ public final class InDoubtResolver implements LeaderComponent {
     }
   }
 
+  /**
+   * Answers a query again once its transaction has voted or ended. Like a late copy of the query,
+   * that reports only what is durable.
+   */
+  private record QueryRepeater(InDoubtResolver resolver, int senderId, ShardMessage.QueryVote query)
+      implements Consumer<Vote>, ShardTransaction.ReleaseListener {
+    @Override
+    public void accept(Vote unused) {
+      onLocksReleased();
+    }
+
+    @Override
+    public void onLocksReleased() {
+      resolver.context.loop.runAtTurnEnd(
+          () -> {
+            if (!resolver.context.log.isClosed()) {
+              resolver.answerQuery(senderId, query);
+            }
+          });
+    }
+  }
+
   private final LeaderContext context;
   private final Participant participant;
   private final LockService locks;
@@ -135,6 +157,14 @@ public final class InDoubtResolver implements LeaderComponent {
     return participants.length > MAX_SYMMETRIC_PARTICIPANTS && participants[0] != context.shardId;
   }
 
+  /** Returns whether the other participants await the outcome from this shard. */
+  private boolean collectsVotes(ShardTransaction transaction) {
+    ShardCommand.Prepare prepare = transaction.getPrepare();
+    return prepare != null
+        && prepare.participants().length > MAX_SYMMETRIC_PARTICIPANTS
+        && !asksForOutcome(prepare.participants());
+  }
+
   private boolean isNeeded(ShardMessage.QueryVote query) {
     ShardTransaction transaction = registry.findTransaction(query.txnId());
     return transaction != null
@@ -200,8 +230,7 @@ public final class InDoubtResolver implements LeaderComponent {
   private void answerQuery(int senderId, ShardMessage.QueryVote query) {
     ShardTransaction transaction = registry.findTransaction(query.txnId());
 
-    // A queued prepare keeps waiting while its coordinator answers this shard. The sender asks
-    // again.
+    // A queued prepare keeps waiting while its coordinator answers this shard.
     boolean isQueued =
         transaction != null
             && transaction.getPhase() == ShardTransaction.Phase.PREPARING
@@ -213,7 +242,17 @@ public final class InDoubtResolver implements LeaderComponent {
                 .getFencer()
                 .forceVote(
                     new ShardCommand.Fence(query.txnId(), query.startTimestamp(), FENCED), sender);
-    if (!hasSentVote && transaction != null && !transaction.isReleased()) {
+    if (transaction == null || transaction.isReleased()) {
+      return;
+    }
+    if (isQueued || collectsVotes(transaction)) {
+      QueryRepeater repeater = new QueryRepeater(this, senderId, query);
+      transaction.addReleaseListener(repeater);
+      if (isQueued) {
+        transaction.addVoteListener(repeater);
+      }
+    }
+    if (!hasSentVote) {
       // The vote may take long, and the sender withholds its other queries until it has an answer.
       sender.accept(null);
     }

@@ -41,7 +41,7 @@ final class VoteQueries {
     private final Object2LongLinkedOpenHashMap<QueryVote> sendTimesMs =
         new Object2LongLinkedOpenHashMap<>(0);
 
-    /** The participant has answered these, and usually reports their votes by itself later. */
+    /** The participant has answered these, and reports again by itself unless it fails. */
     private final ObjectLinkedOpenHashSet<QueryVote> deferred = new ObjectLinkedOpenHashSet<>(0);
 
     /** Only an answer that ends a query counts. */
@@ -77,6 +77,9 @@ final class VoteQueries {
         unsent.add(sendTimesMs.firstKey());
         sendTimesMs.removeFirstLong();
         window = MIN_WINDOW;
+      }
+      if (leaderId != 0 && leaderId != senderId) {
+        repeatDeferred(deferred.size());
       }
       leaderId = senderId;
       sendQueries();
@@ -119,7 +122,7 @@ final class VoteQueries {
           context.loop.getRepairBackoffMs()
               + (context.loop.getPeerMonitor().hasUnresponsivePeers() ? 0 : IDLE_BACKOFF_MS),
           nowMs);
-      repeatDeferred(1 + deferred.size() / DEFERRED_PER_REPETITION);
+      repeatDeferred(Math.max(MIN_WINDOW, deferred.size() / DEFERRED_PER_REPETITION));
       QueryVote query =
           sendTimesMs.isEmpty() && hasNeededQuery(unsent)
               ? unsent.removeFirst()
