@@ -139,6 +139,30 @@ final class EarlyReleaseTest extends TwoShardFixture {
   }
 
   @Test
+  void longChainWithoutItsCoordinatorIsRecoveredAtOneRoundTripForEachMember() {
+    int chainLength = 30;
+    for (int i = 1; i <= chainLength; i++) {
+      Key otherKey = cluster.findKey(2, "other" + i);
+      SimTransaction transaction = readUncommitted(Integer.toString(i));
+      cluster.awaitReply(transaction.readForUpdate(otherKey));
+      var unused =
+          transaction.commit(createPut(firstKey, Integer.toString(i + 1)), createPut(otherKey, ""));
+    }
+    simulator.runForMs(50);
+    observer.kill();
+    replaceLeader(1);
+
+    commitWriter();
+
+    simulator.runUntil(
+        "every outcome",
+        2000,
+        () -> getStats(1).preparedCount() + getStats(2).preparedCount() == 0);
+    assertThat(awaitValues(beginTransaction(coordinator).readForUpdate(firstKey)))
+        .containsExactly(Integer.toString(chainLength + 1));
+  }
+
+  @Test
   void acknowledgedChainSurvivesLossOfItsOutcomeRecords() {
     // The writer then commits far above its dependents' prepare timestamps.
     getLeader(2).setClockSkewMs(5000);

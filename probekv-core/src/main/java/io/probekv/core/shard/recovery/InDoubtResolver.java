@@ -111,8 +111,7 @@ public final class InDoubtResolver implements LeaderComponent {
       answerQuery(senderId, query);
     } else {
       ShardMessage.VoteReport report = (ShardMessage.VoteReport) message;
-      applyReport(report);
-      queries.recordAnswer(senderId, report);
+      queries.handleAnswer(senderId, report, () -> applyReport(report));
     }
   }
 

@@ -47,8 +47,11 @@ final class VoteQueries {
     /** Only an answer that ends a query counts. */
     private final PeerHealth progress = new PeerHealth();
 
-    /** The sender of the latest answer, or 0. */
+    /** The sender of a recent answer, or 0. */
     private int leaderId;
+
+    /** A deposed leader may answer too, and each change of {@link #leaderId} repeats queries. */
+    private final Interval leaderChangeInterval = new Interval(LOSS_TIMEOUT_MS);
 
     private int window = MIN_WINDOW;
 
@@ -57,32 +60,39 @@ final class VoteQueries {
       sendQueries();
     }
 
-    private void recordAnswer(int senderId, QueryVote query) {
+    /** {@code applyVote} may add and remove queries, so the answer is recorded before it runs. */
+    private void handleAnswer(int senderId, QueryVote query, Runnable applyVote) {
       long sendMs = sendTimesMs.getOrDefault(query, 0);
       boolean wasSent = sendTimesMs.keySet().remove(query);
-      if (!wasSent && !unsent.remove(query) && !deferred.remove(query)) {
-        return;
+      boolean wasAwaited = wasSent || unsent.remove(query) || deferred.remove(query);
+      if (senderId == leaderId) {
+        repeatSentBefore(sendMs - LOSS_TIMEOUT_MS);
+      } else if (leaderChangeInterval.tryStart(context.loop.getMonotonicMs())) {
+        repeatSentBefore(Long.MAX_VALUE);
+        repeatDeferred(deferred.size());
+        leaderId = senderId;
       }
-      if (isNeeded.test(query)) {
+
+      applyVote.run();
+
+      if (wasAwaited && isNeeded.test(query)) {
         deferred.add(query);
-      } else {
+      } else if (wasAwaited) {
         progress.recordAnswer();
         if (wasSent) {
           window = Math.min(MAX_WINDOW, window + 1);
           repeatDeferred(2);
         }
       }
-      long lostBeforeMs = senderId == leaderId ? sendMs - LOSS_TIMEOUT_MS : Long.MAX_VALUE;
-      while (!sendTimesMs.isEmpty() && sendTimesMs.getLong(sendTimesMs.firstKey()) < lostBeforeMs) {
+      sendQueries();
+    }
+
+    private void repeatSentBefore(long timeMs) {
+      while (!sendTimesMs.isEmpty() && sendTimesMs.getLong(sendTimesMs.firstKey()) < timeMs) {
         unsent.add(sendTimesMs.firstKey());
         sendTimesMs.removeFirstLong();
         window = MIN_WINDOW;
       }
-      if (leaderId != 0 && leaderId != senderId) {
-        repeatDeferred(deferred.size());
-      }
-      leaderId = senderId;
-      sendQueries();
     }
 
     private void repeatDeferred(int count) {
@@ -148,14 +158,17 @@ final class VoteQueries {
     targetsByShardId.computeIfAbsent(query.shardId(), unused -> new Target()).addQuery(query);
   }
 
-  /** Takes {@code report} from the server {@code senderId}, after its vote has had its effect. */
-  void recordAnswer(int senderId, VoteReport report) {
+  /** Takes {@code report} from the server {@code senderId}, and runs {@code applyVote} once. */
+  void handleAnswer(int senderId, VoteReport report, Runnable applyVote) {
     Target target = targetsByShardId.get(report.senderShardId());
-    if (target != null) {
-      target.recordAnswer(
+    if (target == null) {
+      applyVote.run();
+    } else {
+      target.handleAnswer(
           senderId,
           new QueryVote(
-              report.senderShardId(), context.shardId, report.txnId(), report.startTimestamp()));
+              report.senderShardId(), context.shardId, report.txnId(), report.startTimestamp()),
+          applyVote);
     }
   }
 
