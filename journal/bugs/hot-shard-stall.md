@@ -12,6 +12,23 @@ Recovery then repeated a query for each of them, up to every 50 ms. The placemen
 
 ## The original scripts
 
-RESULTS
+The machine was shared and busy, and each run calibrates its own rate.
+
+| limits/hot-shard-stall-outlasts-trigger | Payments/s | Failed 10 to 15 s after the stall | From 15 s on | Longest turn |
+|---|---|---|---|---|
+| Before | 780 | | 43.5% | 6.5 s |
+| After, three runs | 1,516, 1,491, 1,527 | 8.3, 0.4, 0.2% | 0.3, 0.0, 0.1% | 1.0, 1.1, 0.7 s |
+| Five runs before the last corrections | 1,195 to 1,914 | 0 to 4.1% | At most 0.1% | At most 1.0 s |
+
+All eight held, and every audit passed. **The aim of no failure from 10 s on was missed:** clients retry the calls of the stall for 30 s, and that load has not quite passed by then. The cluster commits more than is offered meanwhile.
+
+limits/cycles-outlast-two-seconds-after-stall held in both runs. The latest victim on the hot shard's servers came after 0.40 and 0.70 s.
+
+The healthy path is no slower. Three servers with one loop each on four CPUs, 800 closed-loop clients and `payments`, alternating:
+
+| | Payments/s | Server CPU for each, µs |
+|---|---|---|
+| Before | 52,540, 51,614, 59,569 | 56.0, 55.9, 53.2 |
+| After | 58,446, 55,741, 51,720 | 51.9, 54.3, 54.2 |
 
 **Not repeated on 400 real servers.** Two further causes of that run are unchanged: a saturated counter gains stripes too slowly and its server sheds too little, and a slow follower lowers its leader's start rate.

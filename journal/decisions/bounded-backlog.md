@@ -82,11 +82,12 @@ The loop's limit of 65,536 is the last resort, and no scenario reaches it. A lim
 
 **Cost.** Commits to a shard whose log has stalled for 2.5 s fail with `OVERLOADED`. With only the first two changes, clients retried through Stall, and just 3,900 payments failed instead of 75,000. But their median latency was 20 s, and failures went on for the remaining 15 s of the run.
 
-At 1,000 servers a backlogged shard gets one prepare from each coordinating loop, and then a probe from each every 5 s at the least frequent.
+At 1,000 servers a backlogged shard gets one prepare from each coordinating loop, and then probes that back off to one in 5 s from each.
 
 ## 4. Answers pace repetition
 
-`VoteQueries` keeps each query until its vote is known, with a window for each participant. A query that was answered without a vote is repeated only by probes, or two for each vote that arrives.
+`VoteQueries` keeps each query until its vote is known, with a window for each participant. The participant answers again by itself when the transaction votes or ends. A query that was answered without a vote is therefore repeated only by probes, after a leader change, or two for each vote that arrives.
+The first version caused [two regressions](../bugs/paced-recovery-left-locks.md).
 For 800 transactions whose votes were pending for 20 s, it sent 27,275 queries, and now fewer than 2,400. A participant keeps one listener for each sender, and sends no empty answer after a vote.
 This replaces `CHECKS_PER_QUERY`, `ANSWER_LIFETIME_MS`, both limits on listeners, and the queries for all orphans every 50 ms. Queries about queued prepares back off for old prepares, which removed 60% of them in Slow 12.
 
@@ -104,8 +105,8 @@ Each left a retry credit at once. During the stall those credits let as many ref
 | A delayed call leaves its credit | Failed from 15 s after the stall | The power loss of a hot leader (simulated, two seeds) |
 |---|---|---|
 | At once, as before | 7.5%, 7.6% | No failure |
-| At once, and again when it commits | 6.4% | |
+| At once, and again when it commits | 6.4%, in a run that also failed payments before the stall | |
 | When it commits | 0% | 0 and 106 failures |
-| At once in an outage's first 3 s, and otherwise when it commits (kept) | 0% | |
+| At once in an outage's first 3 s, and otherwise when it commits (kept) | 0 to 0.3% in eight runs | |
 
 A call that a credit has delayed leaves one too, when it commits, so the number of delayed calls never grows through credits. The cost is that more calls fail during a long outage, instead of after it.
