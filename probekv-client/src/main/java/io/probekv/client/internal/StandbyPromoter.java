@@ -1,11 +1,14 @@
 package io.probekv.client.internal;
 
+import io.probekv.client.ProbeKvException;
 import io.probekv.client.internal.StandbyAdmin.PromotionMode;
+import io.probekv.protocol.ErrorCode;
 import io.probekv.protocol.control.ShardRequest;
 import io.probekv.protocol.control.ShardResult;
 import io.probekv.protocol.control.StandbyControl;
 import io.probekv.protocol.control.StandbyRequest;
 import io.probekv.protocol.control.WriteMode;
+import io.probekv.transport.ClientThreads;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -80,11 +83,23 @@ final class StandbyPromoter {
                           ? !control.checksFence()
                           : !control.isPromotionRequested();
                     }))
+        .exceptionallyCompose(error -> CompletableFuture.failedFuture(describeInterruption(error)))
         .thenCompose(
             state ->
                 Objects.requireNonNull(state.standby()).isPromoted()
                     ? finishPromotion(state, mode)
                     : reportCancellation());
+  }
+
+  /** The request is in the standby's log, or may be, so the promotion outlives the command. */
+  private static Throwable describeInterruption(Throwable error) {
+    return ClientThreads.unwrapFailure(error) instanceof ProbeKvException cause
+            && cause.getCode() == ErrorCode.UNAVAILABLE
+        ? new ProbeKvException(
+            ErrorCode.UNAVAILABLE,
+            cause.getDetail()
+                + ". When the standby returns, it may still fence the primary and complete the promotion; see 'standby status'")
+        : error;
   }
 
   private CompletableFuture<ShardResult> requestPromotion(ShardResult state, PromotionMode mode) {

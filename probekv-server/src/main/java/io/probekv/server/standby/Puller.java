@@ -174,9 +174,8 @@ final class Puller extends StandbyWorker {
   }
 
   private CompletableFuture<Long> pollBatch(Subscription current) {
-    return callSource(
-            client ->
-                current.pollAsync(POLL_TIMEOUT).exceptionallyCompose(Puller::explainFeedError))
+    return callSource(client -> current.pollAsync(POLL_TIMEOUT))
+        .exceptionallyCompose(this::explainFeedError)
         .thenCompose(
             batch -> {
               isWaitingForFeed = batch.getResolvedTimestamp() <= stagedTimestamp;
@@ -188,10 +187,13 @@ final class Puller extends StandbyWorker {
             });
   }
 
-  private static CompletableFuture<FeedBatch> explainFeedError(Throwable error) {
+  private CompletableFuture<FeedBatch> explainFeedError(Throwable error) {
     Throwable cause = ClientThreads.unwrapFailure(error);
+    // Another server's puller may have advanced the lease. The next subscription starts there.
+    boolean needsCursor =
+        hasCurrentControl() && getControl().getSourceTimestamp() <= stagedTimestamp;
     boolean hasGap =
-        cause instanceof CursorExpiredException
+        (cause instanceof CursorExpiredException && needsCursor)
             || (cause instanceof ProbeKvException failure
                 && failure.getReason() == FailureReason.FEED_LEASE_ENDED);
     return CompletableFuture.failedFuture(

@@ -65,6 +65,23 @@ final class StandbyPromotionTest extends StandbyFixture {
   }
 
   @Test
+  void pullerWhoseRouteReturnsAfterASpareHasPassedItsCursorIsNotBroken() {
+    link.interruptServerLink(standby.getLeaderId(1), 200_000);
+    Write large = new Write.Put(Key.of("large"), new byte[100_000], 0);
+    for (int i = 0; i < 192; i++) {
+      clients.awaitResult(primaryClient.writeAsync(List.of(large, INCREMENT)));
+      simulator.runForMs(1000);
+    }
+
+    for (int i = 0; i < 600; i++) {
+      assertThat(fetchStatus().state()).isEqualTo(StandbyStatus.State.FOLLOWING);
+      simulator.runForMs(25);
+    }
+
+    assertTakeover(clients.awaitResult(admin.promote(PromotionMode.LOSSLESS)), "192");
+  }
+
+  @Test
   void routeOfTheDriverThatFailsAtThePromotionLosesNothing() {
     link.interruptServerLink(standby.getLeaderId(1), 600_000);
     commitWrite(primaryClient, INCREMENT);
@@ -192,6 +209,15 @@ final class StandbyPromotionTest extends StandbyFixture {
     assertThat(fetchStatus())
         .returns(false, StandbyStatus::lossless)
         .returns(false, StandbyStatus::sourceFenced);
+  }
+
+  @Test
+  void commandThatLosesTheStandbySaysThatThePromotionMayComplete() {
+    CompletableFuture<StandbyStatus> promotion = startFencedPromotion(PromotionMode.LOSSLESS);
+    standby.getServers().forEach(SimServer::kill);
+
+    assertThatThrownBy(() -> clients.awaitResult(promotion))
+        .hasMessageContaining("may still fence the primary and complete the promotion");
   }
 
   @Test
