@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StandbySimulation {
   private static final long MAX_PROMOTION_MS = 10_000;
+  private static final long MAX_INTERRUPTION_DELAY_MS = 600;
   private static final long TIMEOUT_MS = 180_000;
   private static final long SLOW_BYTES_PER_SECOND = 50_000;
 
@@ -192,6 +193,11 @@ public final class StandbySimulation {
       // A delayed reply would be a sign of life.
       link.awaitServerLinks();
     }
+    CompletableFuture<StandbyStatus> interrupted = null;
+    if (primaryState.isLost() && simulator.drawBoolean(0.5)) {
+      interrupted = admin.promote(PromotionMode.LOSSLESS);
+      simulator.runForMs(simulator.getRandom().nextLong(MAX_INTERRUPTION_DELAY_MS));
+    }
     if (primaryState == PrimaryState.POWER_LOSS) {
       primary.getServers().forEach(SimServer::cutPower);
     } else if (primaryState == PrimaryState.CUT_OFF) {
@@ -200,7 +206,11 @@ public final class StandbySimulation {
       link.setBandwidth(SLOW_BYTES_PER_SECOND);
       link.interruptServerLink(simulator.drawElement(standby.getServers()).getId(), TIMEOUT_MS);
     }
-    if (primaryState.isLost()) {
+    if (interrupted != null) {
+      // It may have passed its checks, or may leave a fence that it has yet to lift.
+      simulator.runUntil("the interrupted promotion", MAX_PROMOTION_MS, interrupted::isDone);
+      coverage.addCount("promotions that lost their primary midway", 1);
+    } else if (primaryState.isLost()) {
       assertThat(runPromotion(PromotionMode.LOSSLESS, primaryState))
           .as("a promotion without the primary")
           .isCompletedExceptionally();
