@@ -16,3 +16,4 @@ No shard can have committed that round, or its control would be later.
 **What remains.** The emptied shard accepts writes before the promotion. With an emptied first shard, `status` does not show a standby, and the lease on the primary runs until it expires.
 
 **Test.** `StandbyPromotionTest.everyShardAcceptsWritesAfterOneWasEmptied` failed for both shards. The original script holds.
+With `--first` both shards accept writes afterwards, but the script still fails, because the state is `PRIMARY` and not `BROKEN`.
