@@ -40,6 +40,8 @@ export interface ConnectionOwner {
   /** The connection has waited for a reply for half of the failover timeout. */
   handleResponseTimeout(connection: Connection): void;
   handleFailure(): void;
+  /** A reply says that the server is shutting down. */
+  handleShutdown(): void;
 }
 
 /** After the application has blocked the event loop, timers run before the replies that wait in the sockets are read. */
@@ -51,6 +53,8 @@ export class Connection {
   isOpen = true;
   isReady = false;
   isAbandoned = false;
+  /** Whether its server is shutting down. It then closes after the last pending reply. */
+  isDraining = false;
   readonly #redis: Redis;
   readonly #ready: Promise<void>;
   readonly #responseTimer: NodeJS.Timeout;
@@ -160,11 +164,18 @@ export class Connection {
         }
       };
       const timer = setTimeout(runAfterPoll(expireCommand), timeoutMs);
-      const settleCommand = (): void => {
+      const settleCommand = (isShutdown = false): void => {
         isSettled = true;
         clearTimeout(timer);
         this.#pendingCount--;
         this.#replyCount++;
+        if (isShutdown && !this.isDraining) {
+          this.isDraining = true;
+          this.owner.handleShutdown();
+        }
+        if (this.isDraining && this.#pendingCount === 0) {
+          this.close("the server is shutting down");
+        }
       };
       this.#redis.callBuffer(command[0], command.slice(1)).then(
         (reply) => {
@@ -172,8 +183,9 @@ export class Connection {
           resolve(reply);
         },
         (error: Error) => {
-          settleCommand();
-          reject(error.name === "ReplyError" ? parseError(error.message) : this.#createError("OUTCOME_UNKNOWN"));
+          const failure = error.name === "ReplyError" ? parseError(error.message) : this.#createError("OUTCOME_UNKNOWN");
+          settleCommand(failure.isShutdown);
+          reject(failure);
         },
       );
     });

@@ -36,6 +36,8 @@ export class ProbeKvError extends Error {
   isPermanent = false;
   /** Whether this client has ended the call. That says nothing about other copies of the request. */
   isLocal = false;
+  /** Whether the server that replied is stopping or was removed, and so refuses every new transaction. */
+  isShutdown = false;
 
   constructor(
     readonly code: ErrorCode,
@@ -84,6 +86,7 @@ export function parseError(reply: string): ProbeKvError {
     error.retryAfterMs = Number(RETRY_DELAY.exec(detail)?.[1] ?? 0);
   } else if (error.ownCode === "UNAVAILABLE" || error.ownCode === "OUTCOME_UNKNOWN") {
     error.isPermanent = PERMANENT_CAUSE.test(detail);
+    error.isShutdown = detail.endsWith(" is shutting down");
   }
   return error;
 }

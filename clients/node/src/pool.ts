@@ -6,7 +6,7 @@ import { ProbeKvError } from "./errors.js";
 export interface PoolOwner {
   readonly host: string;
   readonly port: number;
-  isAvoided(): boolean;
+  hasRecentFailure(): boolean;
   openConnection(): Connection;
 }
 
@@ -51,6 +51,12 @@ export class ConnectionPool {
     this.#returnLease();
   }
 
+  closeIdleConnections(): void {
+    for (const connection of this.#idleConnections.splice(0)) {
+      connection.close();
+    }
+  }
+
   isIdle(): boolean {
     return this.#leaseCount === 0;
   }
@@ -68,7 +74,7 @@ export class ConnectionPool {
       }, timeoutMs);
       const resumeCall = (): void => {
         clearTimeout(timer);
-        if (owner.isAvoided()) {
+        if (owner.hasRecentFailure()) {
           // The calls in the queue must not wait for the failed server's timeouts one after the other.
           queueMicrotask(() => this.#returnLease());
           reject(new ProbeKvError("UNAVAILABLE", `a connection to ${owner.host}:${owner.port} has failed`));

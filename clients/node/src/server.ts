@@ -13,12 +13,14 @@ export interface ServerSettings extends ConnectionSettings {
 export class Server implements ConnectionOwner, PoolOwner {
   /** A transaction's function may await a call of another kind, so no two kinds wait for the same connections. */
   readonly pools: Record<"transactions" | "reads" | "executes", ConnectionPool>;
-  #pipeline?: Connection;
+  /** The first takes new commands. The others are draining or closed. */
+  #pipelines: Connection[] = [];
   /** Carries only commands that never wait for a lock. */
   #control?: Connection;
   #isProbing = false;
   #isClosed = false;
   #avoidanceExpiry = 0;
+  #failureExpiry = 0;
 
   constructor(
     readonly host: string,
@@ -33,9 +35,17 @@ export class Server implements ConnectionOwner, PoolOwner {
     return performance.now() < this.#avoidanceExpiry;
   }
 
+  hasRecentFailure(): boolean {
+    return performance.now() < this.#failureExpiry;
+  }
+
   /** Returns the connection that calls share. The server aborts a command whose lock wait delays them. */
   getPipeline(): Connection {
-    return (this.#pipeline = this.#pipeline?.isOpen ? this.#pipeline : this.openConnection());
+    const pipeline = this.#pipelines.at(0);
+    if (!pipeline?.isOpen || pipeline.isDraining) {
+      this.#pipelines = [this.openConnection(), ...this.#pipelines.filter((connection) => connection.isOpen)];
+    }
+    return this.#pipelines[0];
   }
 
   async callControl(command: Command): Promise<unknown> {
@@ -45,7 +55,7 @@ export class Server implements ConnectionOwner, PoolOwner {
 
   /** A lock wait and an unresponsive server both delay a reply. A PING on another connection tells them apart. */
   handleResponseTimeout(connection: Connection): void {
-    if (connection === this.#pipeline && connection.getPendingCount() > 1) {
+    if (this.#pipelines.includes(connection) && connection.getPendingCount() > 1) {
       // Its first command may wait for an unavailable shard, or a load balancer may have a dead server behind it.
       connection.abandon();
     }
@@ -62,11 +72,20 @@ export class Server implements ConnectionOwner, PoolOwner {
   }
 
   handleFailure(): void {
+    this.#failureExpiry = this.#avoidanceExpiry = performance.now() + AVOIDANCE_MS;
+  }
+
+  /** A load balancer chooses another server only for a new connection. Calls that wait for a lease keep waiting. */
+  handleShutdown(): void {
     this.#avoidanceExpiry = performance.now() + AVOIDANCE_MS;
+    for (const pool of Object.values(this.pools)) {
+      pool.closeIdleConnections();
+    }
   }
 
   isIdle(): boolean {
-    return Object.values(this.pools).every((pool) => pool.isIdle()) && !this.#pipeline?.getPendingCount();
+    const hasPendingCommand = this.#pipelines.some((pipeline) => pipeline.getPendingCount() > 0);
+    return !hasPendingCommand && Object.values(this.pools).every((pool) => pool.isIdle());
   }
 
   close(): void {
@@ -76,7 +95,7 @@ export class Server implements ConnectionOwner, PoolOwner {
 
   #closeConnections(cause: string): void {
     const pooled = Object.values(this.pools).flatMap((pool) => pool.listConnections());
-    for (const connection of [this.#pipeline, this.#control, ...pooled]) {
+    for (const connection of [...this.#pipelines, this.#control, ...pooled]) {
       connection?.close(cause);
     }
   }

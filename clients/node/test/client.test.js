@@ -231,6 +231,82 @@ test("an execute without a reply delays no other for long", async (context) => {
   await stalled.execute("second", operations, { timeoutMs: 9000 });
 });
 
+test("stalled executes that fill their pool fail no other", { todo: "node-outage-fills-execute-pool" }, async (context) => {
+  const stalled = new Client(await startStallingServer(context), { routesToLeaders: false, maxConnections: 1 });
+  context.after(() => stalled.close());
+  const operations = new Operations().add("key", 1);
+  await stalled.execute("first", operations);
+  stalled.execute("stall", operations, { maxAttempts: 1 }).catch(() => {});
+  await stalled.execute("second", operations, { timeoutMs: 2000 });
+});
+
+/**
+ * Returns a client with three idle connections for transactions, three for reads, and a pipeline. As behind a load
+ * balancer, those answer with `refusal`, and new ones succeed. The first command with the text "delayed" is answered
+ * by `sendDelayedReply`.
+ */
+async function connectToStoppingServer(context, refusal) {
+  const state = { isStopping: false, refusalCount: 0 };
+  const server = createServer((socket) => {
+    const isOld = !state.isStopping;
+    socket.on("error", () => {});
+    socket.on("data", (data) => {
+      for (const command of data.toString().split("*").slice(1)) {
+        if (command.includes("delayed") && !state.sendDelayedReply) {
+          state.sendDelayedReply = () => socket.write("+delayed\r\n");
+          state.delayedSocket = socket;
+        } else if (isOld && state.isStopping) {
+          state.refusalCount++;
+          socket.write(`-${refusal}\r\n`);
+        } else {
+          socket.write(/TXN.BEGIN|MGET/.test(command) ? "*1\r\n$5\r\nvalue\r\n" : "+OK\r\n");
+        }
+      }
+    });
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close());
+  const balanced = new Client(`127.0.0.1:${server.address().port}`, { routesToLeaders: false, failoverTimeoutMs: 60_000 });
+  context.after(() => balanced.close());
+  await Promise.all(["a", "b", "c"].flatMap((key) => [balanced.runIdempotent(key, () => {}), balanced.get(key)]));
+  await balanced.execute("first", new Operations());
+  state.isStopping = true;
+  return { balanced, state };
+}
+
+const SHUTDOWN_REFUSALS = [
+  "UNAVAILABLE server 4 is shutting down; begin again with RETRY token",
+  "OUTCOME_UNKNOWN another copy of the request may commit; this one failed with UNAVAILABLE " +
+    "server 4 was removed from the cluster, and is shutting down",
+];
+
+test("a retry after a shutdown refusal opens a connection", async (context) => {
+  const options = { maxAttempts: 2 };
+  for (const refusal of SHUTDOWN_REFUSALS) {
+    const { balanced, state } = await connectToStoppingServer(context, refusal);
+    assert.equal((await balanced.runIdempotent("key", () => 1, options)).value, 1);
+    assert.equal(await balanced.get("key"), "value");
+    assert.equal(state.refusalCount, 1);
+  }
+});
+
+test("a shutdown refusal replaces the pipeline, which closes after its last reply", async (context) => {
+  const { balanced, state } = await connectToStoppingServer(context, SHUTDOWN_REFUSALS[0]);
+  const execute = (key) => balanced.execute(key, new Operations(), { result: "OK", maxAttempts: 1 });
+  const [refused, delayed] = ["refused", "delayed"].map(execute);
+  delayed.catch(() => {});
+  await assert.rejects(refused, { ownCode: "UNAVAILABLE" });
+  const [next, closed] = [execute("next"), once(state.delayedSocket, "close")];
+  state.sendDelayedReply();
+  assert.deepEqual(await Promise.all([delayed, next]), ["delayed", "OK"]);
+  await closed;
+});
+
+test("an unavailable shard closes no connection", async (context) => {
+  const { balanced } = await connectToStoppingServer(context, "UNAVAILABLE shard 1 has no leader");
+  await assert.rejects(balanced.runIdempotent("key", () => {}, { maxAttempts: 5 }), { detail: /shard 1 has no leader/ });
+});
+
 test("no commit is sent after the deadline", async () => {
   const addAfterDelay = async (txn) => {
     await setTimeout(300);

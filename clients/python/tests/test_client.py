@@ -3,6 +3,7 @@
 import os
 import signal
 import socket
+import socketserver
 import subprocess
 import threading
 import time
@@ -24,6 +25,52 @@ TEXT = "\ufeffçà 支付 🙂\r\n*1\r\n$4\r\nQUIT\r\n DEL x (operation 7)"
 
 def create_client(credentials):
     return Client(ADDRESS, credentials=credentials, failover_timeout_seconds=60)
+
+
+class LoadBalancerHandler(socketserver.StreamRequestHandler):
+    """A connection leads to a stopping server if it was opened before server.is_stopping was set."""
+
+    def handle(self):
+        is_old = not self.server.is_stopping
+        while header := self.rfile.readline():
+            name = [self.rfile.readline() for _ in range(2 * int(header[1:]))][1].strip()
+            if is_old and self.server.is_stopping:
+                self.wfile.write(self.server.refusal)
+            else:
+                self.wfile.write(b"*1\r\n$5\r\ntoken\r\n" if name == b"TXN.BEGIN" else b"+OK\r\n")
+
+
+class LoadBalancerTest(unittest.TestCase):
+    def connect_to_stopping_server(self, refusal):
+        """Returns a client with three idle connections, each of which answers every command with refusal."""
+        server = self.enterContext(socketserver.ThreadingTCPServer(("127.0.0.1", 0), LoadBalancerHandler))
+        server.daemon_threads, server.is_stopping, server.refusal = True, False, refusal
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        self.addCleanup(server.shutdown)
+        address = f"127.0.0.1:{server.server_address[1]}"
+        client = self.enterContext(Client(address, routes_to_leaders=False, failover_timeout_seconds=60))
+        client.run_idempotent("a", lambda _: client.run_idempotent("b", lambda _: client.execute("c", Operations())))
+        server.is_stopping = True
+        return client
+
+    def test_retry_after_a_shutdown_refusal_opens_a_connection(self):
+        options = TransactionOptions(max_attempts=2)
+        for refusal in (
+            b"-UNAVAILABLE server 4 is shutting down; begin again with RETRY token\r\n",
+            b"-OUTCOME_UNKNOWN another copy of the request may commit; this one failed with UNAVAILABLE "
+            b"server 4 was removed from the cluster, and is shutting down\r\n",
+        ):
+            with self.subTest(refusal=refusal, call="execute"):
+                client = self.connect_to_stopping_server(refusal)
+                self.assertEqual(client.execute("key", Operations(), options, result="OK"), "OK")
+            with self.subTest(refusal=refusal, call="run_idempotent"):
+                client = self.connect_to_stopping_server(refusal)
+                self.assertEqual(client.run_idempotent("key", lambda _: 1, options), Outcome(False, 1))
+
+    def test_unavailable_shard_closes_no_connection(self):
+        client = self.connect_to_stopping_server(b"-UNAVAILABLE shard 1 has no leader\r\n")
+        with self.assertRaisesRegex(ProbeKvError, "shard 1 has no leader"):
+            client.execute("key", Operations(), TransactionOptions(max_attempts=5))
 
 
 class ClientTest(unittest.TestCase):

@@ -148,7 +148,12 @@ class Server:
             return connection.read_response()
         except redis.ResponseError as error:
             # redis-py moves the code ERR from the message to status_code.
-            raise parse_error(f"{error.status_code} {error}" if error.status_code else str(error)) from None
+            failure = parse_error(f"{error.status_code} {error}" if error.status_code else str(error))
+            if failure.is_shutdown:
+                # A load balancer chooses another server only for a new connection.
+                connection.disconnect()
+                self._start_avoidance()
+            raise failure from None
         except redis.AuthenticationError as error:
             raise ProbeKvError(ErrorCode.ERR, str(error)) from None
         except redis.RedisError as error:
@@ -181,7 +186,10 @@ class Server:
                 self._probe_expiry = time.monotonic() + self._failover_timeout / 2
             return self._is_responsive
 
-    def _record_failure(self, code: ErrorCode, cause: Exception) -> ProbeKvError:
+    def _start_avoidance(self) -> None:
         self._avoidance_expiry = time.monotonic() + AVOIDANCE_SECONDS
         self.close_idle_connections()
+
+    def _record_failure(self, code: ErrorCode, cause: Exception) -> ProbeKvError:
+        self._start_avoidance()
         return ProbeKvError(code, f"the connection to {self._host}:{self._port} failed: {cause}")

@@ -46,6 +46,8 @@ class ProbeKvError(Exception):
     retry_token: bytes | None = field(default=None, repr=False)
     # Whether this client has ended the call. That says nothing about other copies of the request.
     is_local: bool = field(default=False, repr=False)
+    # Whether the server that replied is stopping or was removed, and so refuses every new transaction.
+    is_shutdown: bool = field(default=False, repr=False)
 
     def __post_init__(self) -> None:
         super().__init__(self.code, self.detail)
@@ -76,6 +78,7 @@ def parse_error(reply: str) -> ProbeKvError:
         error.retry_after_seconds = int(match[1]) / 1000
     elif own_code in (ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN):
         error.is_permanent = bool(_PERMANENT_CAUSE.search(detail))
+        error.is_shutdown = error.detail.endswith(" is shutting down")
     return error
 
 
