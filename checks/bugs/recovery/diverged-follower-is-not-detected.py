@@ -3,8 +3,8 @@
 """Replicas that differ stop their shard or are repaired, and `status --check` passes only with three working replicas.
 
 Server 2 is down while leader 1 commits with server 3. Server 1 crashes, server 3 starts on an old copy of its disk,
-and the operator runs `trust-disk`. Servers 2 and 3 commit in a later term, so no term has two leaders. Server 1 returns.
-Then one other server crashes. With --control server 3 keeps its current disk.
+and the operator runs `trust-disk`. Servers 2 and 3 commit in a later term, so no term has two leaders.
+Server 1 returns. Then one other server crashes. With --control server 3 keeps its current disk.
 """
 
 import shutil
