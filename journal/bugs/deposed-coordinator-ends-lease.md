@@ -15,4 +15,7 @@
 **Original script.** backup/deposed-coordinator-ends-lease showed the bug before the fix, and holds after it.
 
 **A regression of the first fix.** A model tester filled the cluster's 32 snapshots, and repeated the refused `backup --continuous s3://`. Each attempt kept a lease for an hour, and 64 of them refused
-every backup (`backup/refused-s3-backup-leaks-lease`). The cluster's `ERR` ended the job but did not count as final. Both decisions now use `ObjectBackupJob.isRefusal`. The test's last assertion failed before.
+every backup (`backup/refused-s3-backup-leaks-lease`). The cluster's `ERR` ended the job but did not count as final.
+
+**A wrong fix of that.** Counting every `ERR` as final reopened this bug, as the next model tester showed (`late/paused-coordinator-ends-lease`): a paused coordinator is told that the snapshot is gone,
+before it learns that it is deposed. Now an `ERR` is final only while the location has no header. `backup/refused-s3-backup-leaks-lease` and the unit test cover the two sides.

@@ -107,7 +107,7 @@ final class ObjectBackupJob implements RestoreRun.Source {
   }
 
   /** Returns whether the cluster would answer a repeat alike, so that the job fails. */
-  static boolean isRefusal(Exception failure) {
+  private static boolean isRefusal(Exception failure) {
     return failure instanceof ProbeKvException reply && reply.getCode() == ErrorCode.ERR;
   }
 
@@ -208,7 +208,15 @@ final class ObjectBackupJob implements RestoreRun.Source {
   /** The job's lease has every change after {@code feedTimestamp}. */
   ObjectBackup createContinuousBackup(long feedTimestamp) throws IOException {
     ObjectBackup.recordFeedTimestamp(objects, job.id(), feedTimestamp);
-    return createBackup(null);
+    try {
+      return createBackup(null);
+    } catch (ProbeKvException e) {
+      // A deposed coordinator is also refused, once its successor has a header and needs the lease.
+      if (isRefusal(e) && ObjectBackup.findBackup(objects) == null) {
+        throw new IllegalStateException(e.getMessage(), e);
+      }
+      throw e;
+    }
   }
 
   /** Takes the snapshot, unless an earlier coordinator has, and writes the header. */

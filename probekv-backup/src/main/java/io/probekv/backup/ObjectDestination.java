@@ -67,7 +67,6 @@ final class ObjectDestination extends BackupDestination {
   @Override
   boolean isFinalFailure(Exception failure) {
     return failure instanceof IllegalStateException
-        || (ObjectBackupJob.isRefusal(failure) && !Thread.currentThread().isInterrupted())
         || (failure instanceof IOException && !(failure instanceof InterruptedIOException));
   }
 

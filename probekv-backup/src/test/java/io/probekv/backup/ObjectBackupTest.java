@@ -200,8 +200,8 @@ final class ObjectBackupTest {
       assertThat(destination.isFinalFailure(new ProbeKvException(ErrorCode.UNAVAILABLE, "")))
           .isFalse();
       assertThat(destination.isFinalFailure(new IOException("HTTP 403"))).isTrue();
-      assertThat(destination.isFinalFailure(new ProbeKvException(ErrorCode.ERR, "32 snapshots")))
-          .isTrue();
+      assertThat(destination.isFinalFailure(new ProbeKvException(ErrorCode.ERR, "no snapshot")))
+          .isFalse();
     }
   }
 
