@@ -32,7 +32,7 @@ def check_promise() -> Result:
         lease_count = json.loads(cluster.run_command("feed", *connect, "--json")[1])["lease_count"]
         exit_code, output = cluster.run_command("backup", *connect, cluster.root + "/last.backup", check=False)
         return lease_count, (
-            f"{lease_count} leases after {ATTEMPT_COUNT} refusals; the next backup exited with {exit_code}: {output[-200:]}"
+            f"{lease_count} leases after {ATTEMPT_COUNT} refusals; next exit code {exit_code}: {output[-200:]}"
         )
 
 

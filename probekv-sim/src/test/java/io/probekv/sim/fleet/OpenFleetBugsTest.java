@@ -33,7 +33,7 @@ final class OpenFleetBugsTest {
    * about half of the seeds.
    */
   @ParameterizedTest
-  @CsvSource({"0, 1, false", "13, 12, true"})
+  @CsvSource({"0, 12, false", "13, 12, true"})
   void serverThatLosesHalfOfItsTimeKeepsLeadingWhileOthersLoseAThird(
       int otherPauseMs, int seedCount, boolean keepsLeading) {
     assertThat(
