@@ -2,8 +2,8 @@
 
 """A backup that fails before it has anything to resume must not keep a lease. 64 leases refuse every backup.
 
-The cluster has its limit of 32 named snapshots, so `backup --continuous s3://` is refused. The same command runs ATTEMPT_COUNT
-times (environment; default 2). With 64, a later backup is refused although a snapshot has been deleted.
+The cluster has its limit of 32 named snapshots, so `backup --continuous s3://` is refused. The same command runs
+ATTEMPT_COUNT times (environment; default 2). With 64, a later backup is refused although a snapshot has been deleted.
 With --control the object store refuses the same commands instead.
 """
 
