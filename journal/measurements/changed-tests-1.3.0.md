@@ -1,6 +1,6 @@
 # Independent reviews of the tests that changed for 1.3.0
 
-Each section is by a model tester that wrote none of its changes. No verdict's limit was loosened. These findings have been acted on since:
+Each section is by a model tester that wrote none of its changes. No verdict's limit was loosened. Changes between 1.2.0 and `09dcfe9d` are not covered here; [an earlier review](changed-tests-2.0.md) has some of them. These findings have been acted on since:
 
 | Finding | Now |
 |---|---|

@@ -7,7 +7,7 @@ Each tester was a model that wrote none of the code, and had 30 to 60 minutes on
 | Area | Fixed | Open |
 |---|---|---|
 | The cluster's time | [A step of the wall clocks, in three forms, and an unheard generation](../bugs/clock-step-starts-time.md) | A suspended server's vote leaves the time behind. |
-| Clients and users | [Ed25519 keys](../bugs/client-key-types.md), [a renamed marker](../bugs/user-file-widens-rights.md), a digest that no longer decided | See [the packages](../bugs/client-packages-hang.md). |
+| Clients and users | [Ed25519 keys](../bugs/client-key-types.md), [a renamed marker](../bugs/user-file-widens-rights.md), a digest that no longer decided, retries on a stopping server | An unavailable shard fills the Node.js client's pool. |
 | Feed | [Readers exhausted the heap](../bugs/feed-readers-of-small-writes.md), or [starved each other](../bugs/feed-readers-starve-each-other.md) | |
 | Backup | A paused restore exited, [a waiting job displaced a restorable one](../bugs/failover-starves-continuous-backup.md), [leaked and wrongly released leases](../bugs/deposed-coordinator-ends-lease.md) | A limited user's backup fails beside 1.2.0. Three jobs exhaust a heap of 384 MiB. |
 | Storage | [Two corrupt snapshots after a crash](../bugs/crashed-copy-corrupts-snapshot.md), [a failed sync of the manifest](../bugs/failed-manifest-sync.md), [unsampled garbage](../bugs/unsampled-garbage-fills-disk.md) | |
