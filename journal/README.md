@@ -320,6 +320,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [multi-false-reply-limit](bugs/multi-false-reply-limit.md): A reply of two integers exceeded the reply limit
 - [nameless-user](bugs/nameless-user.md): A line without a name gave its role to everyone
 - [narrowed-guarantees](bugs/narrowed-guarantees.md): Statements of the 1.0.0 manual that contradict each other
+- [node-outage-fills-execute-pool](bugs/node-outage-fills-execute-pool.md): Open: an unavailable shard fails a Node.js client's `execute` calls on healthy shards
 - [object-lock-bucket](bugs/object-lock-bucket.md): A bucket with Object Lock refused every upload
 - [old-sole-voter](bugs/old-sole-voter.md): An old disk revived a membership of one voter
 - [one-request-exhausts-heap](bugs/one-request-exhausts-heap.md): One request exhausted the heap
@@ -376,6 +377,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [resumed-damaged-backup](bugs/resumed-damaged-backup.md): A backup resumed over a damaged file
 - [resumed-restore-restarts-ttls](bugs/resumed-restore-restarts-ttls.md): A resumed restore restarted TTLs
 - [retained-copies](bugs/retained-copies.md): A stale parent's snapshot or removal deleted a child's last copy
+- [retries-reuse-stopping-server](bugs/retries-reuse-stopping-server.md): Behind a load balancer, the Python and Node.js clients retried at the stopping server (the rest of KB210)
 - [returning-copies](bugs/returning-copies.md): Copies that return after an accepted loss
 - [returning-incarnations](bugs/returning-incarnations.md): A returning server made others exit as replaced
 - [returning-puller-reports-broken](bugs/returning-puller-reports-broken.md): A puller whose route returned reported a false `BROKEN`

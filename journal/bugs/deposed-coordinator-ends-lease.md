@@ -19,3 +19,4 @@ every backup (`backup/refused-s3-backup-leaks-lease`). The cluster's `ERR` ended
 
 **A wrong fix of that.** Counting every `ERR` as final reopened this bug, as the next model tester showed (`late/paused-coordinator-ends-lease`): a paused coordinator is told that the snapshot is gone,
 before it learns that it is deposed. Now an `ERR` is final only while the location has no header. `backup/refused-s3-backup-leaks-lease` and the unit test cover the two sides.
+The tester's script held in 24 pauses afterwards. It is not in CI, because its set-up races a window of 0.3 s; so no test covers the check of the header.

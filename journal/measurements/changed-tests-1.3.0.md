@@ -7,9 +7,10 @@ Each section is by a model tester that wrote none of its changes. No verdict's l
 | `BoundedMergeTest.mergeOfDividedRuns...` compared every 16th step | It compares every step. |
 | No script upgraded from 1.1.0 under load | `upgrade/rolling-upgrade-from-d019e2ef` |
 | `StandbySimulation` allowed no loss under continuing faults, and never lost the primary within a promotion | It does both. That made seed 171 fail: a move of the first shard restarts the 5 s timer, so a cancellation takes 11 s against a limit of 10. It is open, and the limit is unchanged. |
+| It then ignored the result of a `promote` whose primary was lost midway | A success must have lost nothing, and after a failure a further plain `promote` must fail too. Nobody else has reviewed this change. |
 | The control of the steal-time test had one seed, and its trigger twelve | Both have twelve. That expected failure still differs from its original, which had only seed 1. |
 
-**Still weaker:** `KeyFilterTest` has no ascending keys, five scripts run without the balancer, and `WriteModeTest` lacks the restore mode of an unfinalized cluster. Old seeds of the overload simulation no longer replay.
+**Still weaker:** half of the standby's `FAULTY` seeds excuse a reported loss, as all did in 1.2.0. `KeyFilterTest` has no ascending keys, five scripts run without the balancer, and `WriteModeTest` lacks the restore mode of an unfinalized cluster. Old seeds of the overload simulation no longer replay.
 
 ## Placement, the harness and clients
 
@@ -172,3 +173,31 @@ Verdicts come from reading the diffs, unless a row gives a run. The Java tests w
 | RestoreProcessTest.supersededRunWritesNothing... | Stricter: it also runs with a prefix. The old case now passes `--prefix ""` explicitly. | None |
 
 The two new scripts replace nothing, and were not reviewed.
+
+## The last fixes
+
+Commits from 1eebf123 on, read from the diffs. The unit tests and simulations were not run.
+
+| Commit | Test | Change | At least as strict? |
+|---|---|---|---|
+| fa5788e6 | `HeapBudgetTest.continuousBackup...` | Rewritten for the new API | Yes. It keeps the three old checks (two are admitted, a stopped third throws, an ended one frees its share), and adds the order and that one end admits only one job. The order comes from the test's list, so nothing tests the order of `BackupJobTable`. |
+| fa5788e6 | `BoundedMergeTest.mergeOfDividedRunsKeepsTheNewestValues` | Compares with the model after every step, not every 16th | Stricter. The other tests keep 16. |
+| 481f91b8 | `ObjectBackupTest.interruptedOrRepeatedStartKeepsTheLeaseOfItsJob` | One more assertion: every `ERR` is final | Nothing was removed, but the new assertion fixes a wrong rule: a deposed coordinator also gets `ERR` (late/paused-coordinator-ends-lease). |
+| ab6f7b2b | `StandbySimulation` | `FAULTY` now draws `ALLOW_LOSS` half of the time, and may then lose commits | Each pair of state and mode that ran before has the same assertions, and "no loss was reported" applies to all. But it is **weaker in two ways**. Only half as many `FAULTY` seeds must now be lossless. And the new pair excuses any reported loss, even if no fault made the primary silent for 5 s. The draw also moves before `promoteStandby`, so a recorded seed of any state but the two lost ones has another schedule from there on. For lost primaries the removed `return` falls through to an equal call. |
+| 5b7c73c6 | `StandbyPromotionTest.startFencedPromotion` | `getControl()` is extracted; four tests are added | Equal: same condition and timeout. |
+| 92baac70 | `ExclusionUpgradeTest` | One test is added | Yes |
+| 872ad4c2 | `BoundedMergeTest`, `SortedRunsTest` | One test each is added | Yes |
+| 1eebf123 | `SnapshotLayersTest` | Two tests are added | Yes |
+| c205bc7d, 3c973fdf | `StaleTimeTest` | One test is added, then parentheses | Equal: `\|\|` already binds more tightly than `?:`. |
+| 6236445b | `checks/bugs/README.md` | A link | No test. `expected-failures.txt` is unchanged. |
+
+### Later commits, up to 958dcd69
+
+| Commit | Test | Change | At least as strict? |
+|---|---|---|---|
+| 2c5ca707, 5488b4b1, d6946d5a | `WideCommitTest`, `EarlyReleaseTest`, `StandbyPromotionTest` | Tests are added; no line is removed | Yes |
+| 06642bc5 | `StandbySimulation` | Half of the seeds with a lost primary start a plain `promote` up to 600 ms before the loss | **Weaker on that half:** it no longer asserts that a plain `promote` without the primary fails, and ignores the interrupted command's result, so a false "no loss" from that command alone would pass. The final `--allow-loss` status has the same checks. The other half is unchanged, and the schedule is new coverage. |
+| 615675d7 | `ObjectBackupTest` | The assertion of 481f91b8 is inverted: an `ERR` is not final | Right, and not weaker than before 481f91b8. No unit test covers the new header check. The leak has a script in `checks/bugs`, but the paused coordinator has none there. |
+| b97e62a9 | Python and Node.js client tests | Tests are added, one as `todo` for an open bug | Yes |
+| b8783c65 | `expected-failures.txt` | Six entries, all for scripts that this commit adds | No existing script is excused. |
+| 77bd35b3 | `OpenFleetBugsTest` | The control case has 12 seeds instead of 1 | Stricter: none of the 12 may show the bug. |

@@ -24,6 +24,7 @@ The checkers are the testers' own, and not all were tried on planted anomalies.
 | Histories under overlapping faults, 3 to 6 servers | 245,479 requests, 87 faults | No lost or partial commit, stale read, false deadlock or early timeout. All 790 cycles from 3 s after a fault ended within 1.06 s. **27 of the other 1,507 took over 2 s.** |
 | Histories on two releases, with power loss, rollback and finalization | 157,891 operations, 67 faults | No safety violation. 18 RESP replies were late on saturated CPUs, and 65 `UNAVAILABLE` errors were not explained for certain. |
 | A model of the store on small disks | 2.4 million writes, 64 kills, 51 splits, 10 rollbacks | No wrong value |
+| Wide transfers on 24 shards, after the fixes of recovery | 275,000 transfers, 33 faults | Exact balances |
 | Two clusters with a standby | 5,743 payments, 4,510 reads | No torn read or loss |
 | Feed and backups under faults | 6,548 commits, 16 restores | Complete and equal |
 
@@ -36,3 +37,5 @@ The checkers are the testers' own, and not all were tried on planted anomalies.
 - About 25 `FEED.READ` clients that stop reading large replies make the server close healthy ones.
 - After a rollback, a server can keep a higher clock generation. A removed server that reboots can stop a shard with an old conflict.
 - `OVERLOADED` came up to 8 s after some stalls of the log's sync.
+- A backup that is being stopped moves to the end of the job table, so after a failover it may wait for memory. Two standbys that both allow a loss may keep replacing each other's fence.
+- No tester ran the Python and Node.js clients' handling of a stopping server.

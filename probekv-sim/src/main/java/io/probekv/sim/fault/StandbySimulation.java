@@ -78,6 +78,9 @@ public final class StandbySimulation {
   private final StandbyReads reads;
   private final List<FaultSchedule> schedules = new ArrayList<>();
 
+  /** Whether a lossless promotion succeeded although its primary was lost meanwhile. */
+  private boolean hasPromisedNoLoss;
+
   private StandbySimulation(Simulator simulator, Coverage coverage) {
     this.simulator = simulator;
     this.coverage = coverage;
@@ -141,7 +144,9 @@ public final class StandbySimulation {
         .as("a differing key after the promotion at %d", timestamp)
         .isNull();
     long lostCount = commits.stream().filter(commit -> commit.timestamp() > timestamp).count();
-    assertThat(lostCount == 0 || !status.lossless()).as("no loss was reported").isTrue();
+    assertThat(lostCount == 0 || !(status.lossless() || hasPromisedNoLoss))
+        .as("no loss was reported")
+        .isTrue();
     boolean mayLoseCommits =
         primaryState.isLost()
             || (primaryState == PrimaryState.FAULTY && mode == PromotionMode.ALLOW_LOSS);
@@ -210,7 +215,9 @@ public final class StandbySimulation {
       // It may have passed its checks, or may leave a fence that it has yet to lift.
       simulator.runUntil("the interrupted promotion", MAX_PROMOTION_MS, interrupted::isDone);
       coverage.addCount("promotions that lost their primary midway", 1);
-    } else if (primaryState.isLost()) {
+      hasPromisedNoLoss = !interrupted.isCompletedExceptionally();
+    }
+    if (primaryState.isLost() && !hasPromisedNoLoss) {
       assertThat(runPromotion(PromotionMode.LOSSLESS, primaryState))
           .as("a promotion without the primary")
           .isCompletedExceptionally();
