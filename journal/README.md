@@ -395,6 +395,7 @@ One bug each: its trigger, its cause, and the rule that fixed it.
 - [second-disk-fault-beside-duplicate](bugs/second-disk-fault-beside-duplicate.md): The replication simulator lost a second disk while a duplicate process was unsettled
 - [second-voter-unaware](bugs/second-voter-unaware.md): One lost disk stops a group that has just got its second voter
 - [seed-majority](bugs/seed-majority.md): The majority of the listed servers
+- [set-ups-broken-by-fixes](bugs/set-ups-broken-by-fixes.md): Three set-ups failed after fixes of the product
 - [settlement-backlog](bugs/settlement-backlog.md): A backlog of settlements outlasted its spike
 - [shedding-hid-a-slow-server](bugs/shedding-hid-a-slow-server.md): Shedding hid a slow server
 - [shutdown-aborts-holders](bugs/shutdown-aborts-holders.md): SIGTERM aborted open transactions

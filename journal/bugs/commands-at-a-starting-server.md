@@ -23,7 +23,7 @@ So a server now commits one transaction on an in-memory cluster before its node 
 | One isolated node, on a busier machine | Not timed | Not timed | 204 to 426 and 440 to 759 ms, in four runs each |
 | **Three nodes and one commit** | 0.8 to 0.9 s | 22 and 73 ms | 86 and 306 ms; 187 and 440 ms |
 
-That turn still grows with the number of replicas (KB178). So a server that has a saved membership now binds its RESP port only after it. A refused connection
+That turn still grows with the number of replicas (KB178). **An attempt that was undone** let a server with a saved membership bind its RESP port only after it. A refused connection
 proves that nothing was sent, and a client can fail over at once. A server without a membership has no replicas to open, and listens from the start, so that it can name `probekv init`.
 
 | `resp/exec-timeout-at-starting-server`, on a busy machine | The slowest reply of each run | When |
@@ -34,6 +34,8 @@ proves that nothing was sent, and a client can fail over at once. A server witho
 Splitting the start turn was not tried: the loops' replicas share state, and start behind one barrier. The cost is that a restart reports a RESP port that is in use
 only after it has read its data, and that `/health` answers before the port does.
 
-A server without enough CPU time can still exceed the limit of 300 ms, so the script stays an expected failure. `history-replay` allows 750 ms more, and has few replicas.
+It was undone because `cluster start --server` then returned before the port accepted connections, which failed a script in the next full run and would fail users' scripts too. The gain was small.
 
-**Tests.** `StartingServerTest`, `checks/bugs/resp/restart-accepts-before-replicas-open.py`.
+A server without enough CPU time can also exceed the limit of 300 ms, so the script stays an expected failure. `history-replay` allows 750 ms more, and has few replicas.
+
+**Tests.** `StartingServerTest`.

@@ -3,11 +3,10 @@
 """After a command with a token gets an error, the transaction has ended: its locks are free and it cannot commit.
 
 Two transactions begin on server 1. Each sends one read to server 3 as soon as that accepts connections after a restart.
-Its disk is empty, because a server with replicas accepts no RESP connection during its start.
 With --control the reads are sent after server 3 has finished starting.
 """
 import threading
-import shutil, signal, time
+import signal, time
 
 from checks.harness.local_cluster import LocalCluster
 from checks.harness.resp import Connection, RespError, get_outcome
@@ -28,7 +27,6 @@ def check():
         cluster.send_signal(2, signal.SIGTERM)
         while cluster.is_running(2):
             time.sleep(0.1)
-        shutil.rmtree(cluster.servers[2]["data_dir"])
         time.sleep(1)
         owner = Connection(cluster.ports[0])
         tokens = [owner.call("TXN.BEGIN", "GETFORUPDATE", f"balance:{index}")[0] for index in range(2)]

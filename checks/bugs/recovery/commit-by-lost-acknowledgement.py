@@ -1,4 +1,4 @@
-# resources: cpus=3 memory_gb=1 seconds=50
+# resources: cpus=3 memory_gb=1 seconds=50 tmpfs
 
 """A commit must survive one old disk, although the leader counted that disk's acknowledgement before its own sync.
 

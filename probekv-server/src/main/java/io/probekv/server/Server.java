@@ -162,11 +162,8 @@ public final class Server {
         budget::admitToMainPort,
         channel ->
             HandshakeHandler.acceptChannel(channel, loops, loopSelector, settings.isStandalone()));
-    // No timeout fires while a loop opens its replicas, which takes longer the more it has.
-    boolean hasStoredReplicas = bootstrapper.hasSavedMembership();
-    if (!hasStoredReplicas) {
-      bindRespPort(budget);
-    }
+    Listener.bindPort(
+        acceptorGroup, settings.getRespAddress(), budget::admitToRespPort, this::acceptRespChannel);
     Listener.bindPort(
         httpGroup,
         settings.getHttpAddress(),
@@ -180,7 +177,7 @@ public final class Server {
         loops.size(),
         settings.tlsDirectory() == null ? "without" : "with");
 
-    if (!hasStoredReplicas) {
+    if (!bootstrapper.hasSavedMembership()) {
       // The cluster would gain a member that no other can connect to.
       network.authenticator().waitUntilUsable();
     }
@@ -207,9 +204,6 @@ public final class Server {
     startNodes(assignment, openedStorage, clockFile);
     storage = openedStorage;
     inspector = new Inspector(loops, List.of(nodes), openedStorage);
-    if (hasStoredReplicas) {
-      bindRespPort(budget);
-    }
     monitor.checkMembership(assignment.map(), assignment.serverId());
     monitor.markRunning(inspector);
     LOG.info(
@@ -364,11 +358,6 @@ public final class Server {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-  }
-
-  private void bindRespPort(ConnectionBudget budget) throws IOException {
-    Listener.bindPort(
-        acceptorGroup, settings.getRespAddress(), budget::admitToRespPort, this::acceptRespChannel);
   }
 
   private void acceptRespChannel(Channel channel) {
