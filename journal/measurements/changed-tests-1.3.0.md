@@ -7,7 +7,7 @@ Each section is by a model tester that wrote none of its changes. No verdict's l
 | `BoundedMergeTest.mergeOfDividedRuns...` compared every 16th step | It compares every step. |
 | No script upgraded from 1.1.0 under load | `upgrade/rolling-upgrade-from-d019e2ef` |
 | `StandbySimulation` allowed no loss under continuing faults, and never lost the primary within a promotion | It does both. That made seed 171 fail: a move of the first shard restarts the 5 s timer, so a cancellation takes 11 s against a limit of 10. It is open, and the limit is unchanged. |
-| It then ignored the result of a `promote` whose primary was lost midway | A success must have lost nothing, and after a failure a further plain `promote` must fail too. Nobody else has reviewed this change. |
+| It then ignored the result of a `promote` whose primary was lost midway | A success must have lost nothing, and after a failure a further plain `promote` must fail too. Another model found that stricter. Of seeds 100 to 179, only 171 fails. |
 | `history/token-error-at-starting-server` had another fault | It is the original again. |
 | The control of the steal-time test had one seed, and its trigger twelve | Both have twelve. That expected failure still differs from its original, which had only seed 1. |
 
